@@ -6,13 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
 func (s *server) removeFromFleet() {
 	s.killProcess()
-	s.isRemoved = true
+	s.isRemoved, s.removalCause = true, membership.RemovalRequested
 }
 
 func (s *server) restartWithEmptyDisk() {

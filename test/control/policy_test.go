@@ -117,8 +117,7 @@ func TestCanaryFailureOutlastsRemovalAndRestaging(t *testing.T) {
 		w.defects["v2"] = found
 		w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-0"}))
 		w.runFor(quiescenceTime)
-		w.servers[0].killProcess()
-		w.servers[0].isRemoved = true
+		w.servers[0].removeFromFleet()
 		w.requireCommit(record.ActionStage, w.stageRelease("v3"))
 		w.restartTrackers(w.backUpTrackers())
 		w.requireCommit(record.ActionStage, w.stageRelease("v2"))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -33,6 +34,7 @@ const (
 	defectKillsHost   // during the hook, permanently
 	defectCrashesOnce // after the hook; the host reboots
 	defectDegrades    // after the hook; the service stops answering
+	defectStopsAgent  // during the hook, by SIGTERM
 )
 
 type server struct {
@@ -41,8 +43,12 @@ type server struct {
 	world                  *world
 	config                 activationstate.Config
 	isEphemeral, isRemoved bool
-	disk                   serverDisk
-	isRestored             bool
+	// removalCause is that of isRemoved. joinPosition is that of the newest record at the first start.
+	removalCause membership.RemovalCause
+	joinPosition record.Position
+	expireAfter  time.Duration // 0 never expires
+	disk         serverDisk
+	isRestored   bool
 
 	machine     activationstate.Machine
 	isCaughtUp  bool
@@ -101,7 +107,7 @@ func (s *server) stopProcess() {
 	}
 	s.machine.Stop()
 	s.sendReport(session{hasDeparted: true})
-	s.disk.state, s.isDown, s.isRemoved = s.machine.State, true, s.isEphemeral
+	s.disk.state, s.isDown, s.isRemoved, s.removalCause = s.machine.State, true, s.isEphemeral, membership.RemovalDeparted
 }
 
 func (s *server) sendReport(sent session) {
@@ -178,6 +184,9 @@ func (s *server) startAction(action activationstate.Action) {
 			return
 		case own.kind == defectKillsHost:
 			s.isDown = true
+			return
+		case own.kind == defectStopsAgent:
+			s.stopProcess()
 			return
 		case own.kind == defectFailsHook:
 			result.FailureCause = "exit status 1"

@@ -11,6 +11,7 @@ import (
 
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/consensus/consensuspb"
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
@@ -103,8 +104,12 @@ func (t *tracker) runTick() {
 	}
 	view := t.replica.GetControllerView()
 	if !view.LeaderSince.IsZero() {
-		servers := map[string][]rollout.Server{channelName: t.listServers(t.readClock().Sub(view.LeaderSince))}
-		if entry := view.Log.NewEntry(view.Newest.GetState(), servers, uint64(t.readClock().UnixMicro())); entry != nil {
+		listeningTime := min(t.readClock().Sub(view.LeaderSince), t.world.now-t.runningSince)
+		input := rollout.Input{
+			Fleet: view.Newest.GetState(), Servers: map[string][]rollout.Server{channelName: t.listServers(listeningTime)},
+			ListeningTime: listeningTime, FindRemovalCause: func(name string) membership.RemovalCause { return t.world.findServer(name).removalCause },
+		}
+		if entry := view.Log.NewEntry(input, uint64(t.readClock().UnixMicro())); entry != nil {
 			t.replica.ProposeControllerEntry(t.readClock(), view, entry)
 		}
 	}
@@ -127,14 +132,22 @@ func (t *tracker) pollMembers() {
 	}
 }
 
-func (t *tracker) listServers(leaderTime time.Duration) (servers []rollout.Server) {
+// listServers also expires the silent ephemeral servers.
+func (t *tracker) listServers(listeningTime time.Duration) (servers []rollout.Server) {
 	now := t.world.now
 	for _, source := range t.world.servers {
-		if last, hasReport := t.disk.sessions[source]; !source.isRemoved {
+		last, hasReport := t.disk.sessions[source]
+		silentTime := min(now-last.receivedAt, listeningTime)
+		if source.expireAfter > 0 && silentTime >= source.expireAfter && !source.isRemoved {
+			source.isRemoved, source.removalCause = true, membership.RemovalExpired
+		}
+		isRetained := source.removalCause >= membership.RemovalDeparted && last.startCount > 0 && now-last.receivedAt < rollout.LossTimeout
+		if !source.isRemoved || isRetained {
 			servers = append(servers, rollout.Server{
-				Member: source.config.Self, Report: last.report, HasReport: hasReport, HasDeparted: last.hasDeparted, IsEphemeral: source.isEphemeral,
+				Member: source.config.Self, Report: last.report, HasReport: hasReport, HasDeparted: last.hasDeparted,
+				HasLeft: source.isRemoved && source.removalCause == membership.RemovalDeparted, JoinPosition: source.joinPosition,
 				IsReachable: last.isOpen && now-last.receivedAt < sessionTimeout,
-				SilentTime:  min(now-last.receivedAt, now-t.runningSince, leaderTime), HealthyTime: last.receivedAt - last.healthySince, RequestTime: now - last.awaitedSince,
+				SilentTime:  silentTime, HealthyTime: last.receivedAt - last.healthySince, RequestTime: now - last.awaitedSince,
 			})
 		}
 	}
@@ -150,7 +163,9 @@ func (t *tracker) receiveReport(source *server, next session) {
 	if next.awaitedSince = t.world.now; last.report.AwaitedPosition == next.report.AwaitedPosition {
 		next.awaitedSince = last.awaitedSince
 	}
-	t.disk.sessions[source] = next
+	if t.disk.sessions[source] = next; next.isOpen && source.removalCause == membership.RemovalExpired {
+		source.isRemoved = false
+	}
 	t.sendAssignment(source)
 }
 

@@ -56,6 +56,14 @@ type host struct {
 // newWorld returns a fleet of three trackers, in which every server runs the release "v1". Server 2 of rack 1 is called r1-2.
 func newWorld(t *testing.T, seed uint64, configure func(*activationstate.Config), rackSizes ...int) *world {
 	t.Helper()
+	w := newWorldWithoutRelease(t, seed, configure, rackSizes...)
+	w.requireCommit(record.ActionPublish, w.publishRelease("v1"))
+	w.requireSuccess("v1")
+	return w
+}
+
+func newWorldWithoutRelease(t *testing.T, seed uint64, configure func(*activationstate.Config), rackSizes ...int) *world {
+	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand.
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record.Record{}, defects: map[string]defect{}, history: newHistory()}
 	for index := range 3 {
@@ -68,13 +76,18 @@ func newWorld(t *testing.T, seed uint64, configure func(*activationstate.Config)
 		}
 	}
 	w.requireCommit(record.ActionFormGroup, func(*edit) {})
-	w.requireCommit(record.ActionPublish, w.publishRelease("v1"))
-	w.requireSuccess("v1")
 	return w
 }
 
+// makeEphemeral gives every server --ephemeral with expireAfter.
+func (w *world) makeEphemeral(expireAfter time.Duration) {
+	for _, each := range w.servers {
+		each.isEphemeral, each.expireAfter = true, expireAfter
+	}
+}
+
 func (w *world) addServer(rack string, index int, configure func(*activationstate.Config)) *server {
-	added := &server{world: w, config: activationstate.Config{
+	added := &server{world: w, joinPosition: w.committed.GetState().Position, config: activationstate.Config{
 		Self: topology.Member{Name: fmt.Sprint(rack, "-", index), Location: topology.Location{Site: "ams", Rack: rack}}, Channel: channelName,
 		HasActivationHook: true, HasPreActivationHook: true, HasHealthCheck: true, HealthFailureThreshold: 1,
 		MaxReloadPercent: 25, MaxFailureCount: 2, RetainedCount: 2,

@@ -10,7 +10,7 @@ const defaultExpireAfter = 5 * time.Minute
 
 // ephemeralFlags are those of an agent whose host is not expected to return.
 type ephemeralFlags struct {
-	Ephemeral   bool      `help:"Leave the fleet on a clean exit, and expire when silent. No command waits for an ephemeral server that is unreachable, but its crash can still fail a release."`
+	Ephemeral   bool      `help:"Leave the fleet on a clean exit, and expire when silent. --wait omits unreachable ephemeral servers unless they are the majority. Steps, slots and halts count them like any other."`
 	ExpireAfter *duration `help:"With --ephemeral, the silence after which the trackers remove the server (default: 5m)." placeholder:"DURATION"`
 }
 

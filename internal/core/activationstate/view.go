@@ -95,7 +95,8 @@ func (v *View) applyCommands() {
 		v.Fault = Failure{}
 		v.RequestReload()
 	}
-	if v.Channel.HaltClearedPosition.Compare(v.Fault.RecordPosition) > 0 {
+	// Maintenance under a cordon says nothing about the release. The controller keeps any earlier fault.
+	if v.Channel.HaltClearedPosition.Compare(v.Fault.RecordPosition) > 0 || v.inputs.Fleet.IsCordoned(v.config.Self.Name) {
 		v.Fault = Failure{}
 	}
 	v.CommandPosition = getMaxPosition(v.CommandPosition, v.Channel.HookRetryPosition, v.Channel.HaltClearedPosition)
@@ -111,8 +112,12 @@ func (v *View) applyConfirmation() {
 }
 
 // dropObsoleteFailure lets a reverted canary activate a release that it has skipped, once the
-// failed one is not among candidates. The controller keeps its own entry of the failure.
+// failed one is not among candidates, or a plan rolls back from Current. The controller keeps its own entry of the failure.
 func (v *View) dropObsoleteFailure(candidates []*record.Release) {
+	if active := v.Channel.Active; active != nil && active.Position == v.Current.Position.GetPlanRollbackPosition() &&
+		v.Failure.ReleasePosition.Compare(active.Position) > 0 && v.Attempt == (Attempt{}) {
+		v.Failure = Failure{}
+	}
 	index := slices.IndexFunc(candidates, func(release *record.Release) bool { return release.Position.Compare(v.Failure.ReleasePosition) <= 0 })
 	if index < 0 || v.Attempt != (Attempt{}) || v.inputs.Fleet.Position.Compare(v.Failure.ReleasePosition) <= 0 || candidates[index] != v.Channel.Active {
 		return

@@ -23,7 +23,7 @@ func (w *world) waitForControllerLeader() (leader *simulatedTracker) {
 }
 
 func (w *world) proposeControllerStart(leader *simulatedTracker, view ControllerView) {
-	leader.replica.ProposeControllerEntry(w.readClock(leader), view, view.Log.NewEntry(record.State{}, nil, 0))
+	leader.replica.ProposeControllerEntry(w.readClock(leader), view, view.Log.NewEntry(rollout.Input{}, 0))
 	w.runFor(time.Second)
 }
 

@@ -133,7 +133,7 @@ func (x *Index) listHaltChanges(snapshot *fleetstatus.Snapshot, key rolloutKey, 
 	switch {
 	case last.ControllerVersion >= snapshot.Controller.Version:
 		return nil
-	case !current.IsHalted() && last.Type == TypeRolloutHalted:
+	case !current.HasHalt() && last.Type == TypeRolloutHalted:
 		return []*Event{key.newEvent(TypeRolloutResumed, current.ReleaseName, "", last.ID)}
 	case current.IsHalted() && !strings.HasPrefix(last.Detail, scope):
 		names := fleetstatus.ListFailureNames(snapshot.Controller.ListFailures(snapshot.State, key.channelName, key.position))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -25,8 +26,13 @@ const (
 type Input struct {
 	// Fleet is the state of the newest committed record.
 	Fleet record.State
-	// Servers has the known subscribers of each channel, in a stable order.
+	// Servers has the known subscribers of each channel, in a stable order. It keeps a server that has
+	// expired or left by itself for LossTimeout after its last report, so that no expiry shortens a silence.
 	Servers map[string][]Server
+	// FindRemovalCause returns why Servers lacks a name. It is membership.RemovalUnknown without a tombstone, and if the function is nil.
+	FindRemovalCause func(nodeName string) membership.RemovalCause
+	// ListeningTime is how long the leader has been able to receive reports. It bounds each Server.SilentTime.
+	ListeningTime time.Duration
 	// IsNewCluster is set if the state was inherited from an earlier cluster, whose last grants it may lack.
 	IsNewCluster bool
 }
@@ -47,10 +53,12 @@ func Advance(state State, input Input) State {
 type pass struct {
 	Channel
 
-	name         string
-	fleet        record.State
-	channel      record.Channel // of fleet
-	isNewCluster bool
+	name    string
+	fleet   record.State
+	channel record.Channel // of fleet
+	input   Input
+	// lacksServers is set if a granted or observed server is not listed, and may yet be.
+	lacksServers bool
 	servers      []*Server
 	byName       map[string]*Server
 	racks        map[topology.Location][]*Server // without the servers that are known to have no hooks
@@ -59,11 +67,14 @@ type pass struct {
 func newPass(controlled Channel, name string, input Input) *pass {
 	servers := input.Servers[name]
 	p := &pass{
-		Channel: controlled, name: name, fleet: input.Fleet, isNewCluster: input.IsNewCluster,
+		Channel: controlled, name: name, fleet: input.Fleet, input: input,
 		byName: make(map[string]*Server, len(servers)), racks: map[topology.Location][]*Server{},
 	}
 	for index := range servers {
 		server := &servers[index]
+		if server.HasLeft && !controlled.hasGrantedEntry(server.Name) {
+			continue
+		}
 		if p.servers, p.byName[server.Name] = append(p.servers, server), server; server.Report.HasHooks() || !server.HasReport {
 			p.racks[server.Location] = append(p.racks[server.Location], server)
 		}
@@ -72,21 +83,28 @@ func newPass(controlled Channel, name string, input Input) *pass {
 }
 
 func (p *pass) advanceChannel() {
-	p.followRecord()
+	active := p.fleet.GetChannel(p.name).Active
+	lacksHistory := p.input.IsNewCluster && active != nil && p.FindRollout(active.Position) == nil && p.FindRollout(active.ContinuedPosition) == nil
+	if p.followRecord(); lacksHistory {
+		p.addRollout(active.Position, active.Name).LacksHistory = true
+	}
 	p.restoreSuccess()
 	p.applyClearHalt()
 	for _, rollout := range p.Rollouts {
 		p.applyReports(rollout)
+		p.dropLostDisks(rollout)
 	}
 	p.updateHalts()
 	if p.isRollbackDue() {
 		p.FindRollout(p.channel.Active.Position).Result, p.RollbackPosition = ResultRolledBack, p.channel.GetPlanRollback().Position
 		p.followRecord()
 	}
-	if p.channel.Active != nil {
-		p.advanceSteps(p.FindRollout(p.channel.Active.Position))
+	if !p.lacksServers {
+		if p.channel.Active != nil {
+			p.advanceSteps(p.FindRollout(p.channel.Active.Position))
+		}
+		p.grantActivations()
 	}
-	p.grantActivations()
 	p.retireRollouts()
 }
 
@@ -101,7 +119,8 @@ func (p *pass) followRecord() {
 		}
 	}
 	for _, server := range p.servers {
-		if report := server.Report; server.IsReachable && report.RunningPosition != (record.Position{}) && report.AwaitedPosition == report.RunningPosition {
+		if report := server.Report; server.IsReachable && report.RunningPosition != (record.Position{}) &&
+			(report.AwaitedPosition == report.RunningPosition || report.Health == HealthUnhealthy && p.findHeir(report.RunningName, report.RunningPosition) != nil) {
 			p.addRollout(report.RunningPosition, report.RunningName)
 		}
 		if report := server.Report; report.FailedName != "" && p.findHeir(report.FailedName, report.FailedPosition) != nil {
@@ -140,6 +159,11 @@ func (p *pass) isOpen(rollout *Rollout) bool {
 	return (hasPosition(p.channel.Active) || hasPosition(p.channel.Staged)) && !p.isTrusted(rollout)
 }
 
+// isUnproven reports whether a failure in rollout counts against an open rollout: itself, or its heir.
+func (p *pass) isUnproven(rollout *Rollout) bool {
+	return p.isOpen(rollout) || p.findHeir(rollout.ReleaseName, rollout.Position) != nil
+}
+
 // isTrusted reports whether rollout is a rollback to a release whose last rollout was good. Nothing halts or slows it.
 func (p *pass) isTrusted(rollout *Rollout) bool {
 	release := findRelease(p.channel, rollout.Position)
@@ -156,11 +180,7 @@ func (p *pass) isRollbackDue() bool {
 		return false
 	}
 	rollout := p.FindRollout(p.channel.Active.Position)
-	isUndecided := func(failure Failure) bool {
-		return !failure.IsDefinite() || failure.IsRetrying && failure.Presence != PresenceLost
-	}
-	hasFailed := rollout.Result == ResultNone && rollout.Halt == HaltFailed &&
-		p.exceedsPlanLimit(rollout, slices.DeleteFunc(p.listFailures(p.fleet, p.name, rollout), isUndecided))
+	hasFailed := rollout.Result == ResultNone && rollout.IsHalted()
 	continuedPosition := p.channel.Active.ContinuedPosition
 	if continued := p.FindRollout(continuedPosition); hasFailed || continued != nil && continued.Result == ResultRolledBack {
 		return true

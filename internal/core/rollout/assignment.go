@@ -151,14 +151,19 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 	}
 	own, effective := rollout.Entries[member.Name], c.getEffectiveEntry(rollout, member.Name)
 	hasActivated := (own.Phase == PhaseObserved || own.Phase == PhaseConfirmed) && !report.hasWrongVariant()
+	isInLaterStep := plan != nil && plan.FindStepIndex(member) > rollout.StepIndex
 	switch {
-	case own.Phase == PhaseGranted && (own.hasGrant() || report.RunningPosition == release.Position), hasActivated, isRetryRequested(channel, member, effective):
+	case own.Phase == PhaseGranted && (own.hasGrant() || report.RunningPosition == release.Position), hasActivated:
+		return BlockNone
+	case isRetryRequested(channel, member, effective) && isInLaterStep:
+		return BlockStep
+	case isRetryRequested(channel, member, effective):
 		return BlockNone
 	case effective.Cause != "":
 		return BlockFailure
 	case report.RunningPosition == release.Position, rollout.Result == ResultSucceeded && report.RunningName == "":
 		return BlockNone
-	case plan != nil && plan.FindStepIndex(member) > rollout.StepIndex:
+	case isInLaterStep:
 		return BlockStep
 	case rollout.GetHalt(member.Location) != HaltNone && (plan != nil || report.MaxFailureCount > 0):
 		return BlockHalt

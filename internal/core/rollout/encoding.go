@@ -52,7 +52,7 @@ func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange
 		encoded := &trackerpb.RolloutChange{
 			Position: record.EncodeOptionalPosition(rollout.Position), ReleaseName: rollout.ReleaseName, Result: uint32(rollout.Result),
 			StepIndex: uint32(rollout.StepIndex), IsBaking: rollout.IsBaking, Halt: uint32(rollout.Halt),
-			InheritsFailures: rollout.InheritsFailures, PredatesCluster: rollout.PredatesCluster,
+			InheritsFailures: rollout.InheritsFailures, PredatesCluster: rollout.PredatesCluster, LacksHistory: rollout.LacksHistory, MissingCount: uint32(rollout.MissingCount),
 			HaltClearedPosition: record.EncodeOptionalPosition(rollout.HaltClearedPosition),
 		}
 		for _, location := range slices.SortedFunc(maps.Keys(rollout.RackHalts), topology.Location.Compare) {
@@ -91,8 +91,8 @@ func encodeEntry(nodeName string, entry Entry) *trackerpb.RolloutEntry {
 	return &trackerpb.RolloutEntry{
 		NodeName: nodeName, Phase: uint32(entry.Phase), Presence: uint32(entry.Presence), Site: entry.Location.Site, Rack: entry.Location.Rack,
 		Cause: entry.Cause, RecordPosition: record.EncodeOptionalPosition(entry.RecordPosition),
-		IsCanary: entry.IsCanary, IsLate: entry.IsLate, IsExempt: entry.IsExempt, IsRetry: entry.IsRetry, IsEphemeral: entry.IsEphemeral,
-		IsSelfGranted: entry.IsSelfGranted,
+		IsCanary: entry.IsCanary, IsLate: entry.IsLate, IsExempt: entry.IsExempt, IsRetry: entry.IsRetry,
+		IsSelfGranted: entry.IsSelfGranted, HadRelease: entry.HadRelease, HasSwitched: entry.HasSwitched, HasLostDisk: entry.HasLostDisk, Labels: string(entry.Labels),
 	}
 }
 
@@ -100,8 +100,9 @@ func decodeEntry(encoded *trackerpb.RolloutEntry) Entry {
 	return Entry{
 		Phase: Phase(encoded.GetPhase()), Presence: Presence(encoded.GetPresence()), Location: topology.Location{Site: encoded.GetSite(), Rack: encoded.GetRack()},
 		Cause: encoded.GetCause(), RecordPosition: record.DecodePosition(encoded.GetRecordPosition()),
-		IsCanary: encoded.GetIsCanary(), IsLate: encoded.GetIsLate(), IsExempt: encoded.GetIsExempt(), IsRetry: encoded.GetIsRetry(), IsEphemeral: encoded.GetIsEphemeral(),
-		IsSelfGranted: encoded.GetIsSelfGranted(),
+		IsCanary: encoded.GetIsCanary(), IsLate: encoded.GetIsLate(), IsExempt: encoded.GetIsExempt(), IsRetry: encoded.GetIsRetry(),
+		IsSelfGranted: encoded.GetIsSelfGranted(), HadRelease: encoded.GetHadRelease(), HasSwitched: encoded.GetHasSwitched(), HasLostDisk: encoded.GetHasLostDisk(),
+		Labels: topology.Labels(encoded.GetLabels()),
 	}
 }
 
@@ -125,7 +126,7 @@ func (c *Channel) applyRolloutChange(previous Channel, change *trackerpb.Rollout
 	rollout := c.addRollout(record.DecodePosition(change.GetPosition()), change.GetReleaseName())
 	rollout.Result, rollout.StepIndex, rollout.IsBaking = Result(change.GetResult()), int(change.GetStepIndex()), change.GetIsBaking()
 	rollout.Halt, rollout.InheritsFailures, rollout.PredatesCluster = Halt(change.GetHalt()), change.GetInheritsFailures(), change.GetPredatesCluster()
-	rollout.HaltClearedPosition = record.DecodePosition(change.GetHaltClearedPosition())
+	rollout.HaltClearedPosition, rollout.LacksHistory, rollout.MissingCount = record.DecodePosition(change.GetHaltClearedPosition()), change.GetLacksHistory(), int(change.GetMissingCount())
 	for _, halt := range change.GetRackHalts() {
 		rollout.setRackHalt(topology.Location{Site: halt.GetSite(), Rack: halt.GetRack()}, Halt(halt.GetHalt()))
 	}

@@ -25,9 +25,13 @@ func (p *pass) applyClearHalt() {
 			if entry.RecordPosition.Compare(cleared) >= 0 || entry.IsExempt && entry.Phase == PhaseObserved { // The latter matters only to CountSilentServers.
 				continue
 			}
+			if entry.Phase == PhaseAbsent && p.byName[name] == nil || entry.HasLostDisk && p.byName[name] != nil && p.byName[name].IsReachable {
+				delete(rollout.Entries, name)
+				continue
+			}
 			isUnreachable := entry.isMonitored() && (p.byName[name] == nil || !p.byName[name].IsReachable)
 			if entry.Cause, entry.IsRetry = "", false; entry.Phase == PhaseFailed || entry.IsSilent() || isUnreachable || p.isUnhealthy(rollout, name) {
-				entry.Phase, entry.Presence = PhaseExcused, PresenceReporting
+				entry.Phase, entry.Presence, entry.HasLostDisk = PhaseExcused, PresenceReporting, false
 			}
 			rollout.Entries[name] = entry
 		}
@@ -52,11 +56,11 @@ func (e Entry) isMonitored() bool { return e.Phase == PhaseGranted || e.Phase ==
 // applyReports updates the entries of rollout from the servers' reports, and from their absence.
 func (p *pass) applyReports(rollout *Rollout) {
 	hasPlan, isOpen := findPlan(p.channel, rollout.Position) != nil, p.isOpen(rollout)
-	rollout.PredatesCluster = rollout.PredatesCluster || p.isNewCluster
-	isLive := isOpen || findRelease(p.channel, rollout.Position) != nil || p.findHeir(rollout.ReleaseName, rollout.Position) != nil
+	rollout.PredatesCluster = rollout.PredatesCluster || p.input.IsNewCluster
+	isLive := p.isUnproven(rollout) || findRelease(p.channel, rollout.Position) != nil
 	for name, entry := range rollout.Entries {
 		if server := p.byName[name]; server == nil {
-			rollout.setEntry(name, applyRemoval(entry))
+			rollout.setEntry(name, p.applyRemoval(rollout, name, entry))
 		} else {
 			rollout.setEntry(name, p.applyReport(rollout, server, entry))
 		}
@@ -66,7 +70,7 @@ func (p *pass) applyReports(rollout *Rollout) {
 	}
 	for _, server := range p.servers {
 		if _, hasEntry := rollout.Entries[server.Name]; !hasEntry && (hasPlan || server.Report.HasHooks() || !server.HasReport) {
-			rollout.setEntry(server.Name, p.applyReport(rollout, server, p.deriveEntry(rollout, server, isOpen)))
+			rollout.setEntry(server.Name, p.applyReport(rollout, server, p.deriveEntry(rollout, server, isOpen, Entry{})))
 		}
 	}
 }
@@ -89,55 +93,40 @@ func (r *Rollout) setEntry(nodeName string, entry Entry) {
 func (p *pass) newEntry(rollout *Rollout, server *Server) Entry {
 	staged := p.channel.Staged
 	return Entry{
-		Location: server.Location, IsEphemeral: server.IsEphemeral, IsLate: rollout.IsBaking,
+		Location: server.Location, IsLate: rollout.IsBaking,
 		IsCanary: staged != nil && (staged.Position == rollout.Position || p.findHeir(rollout.ReleaseName, rollout.Position) == staged),
 	}
 }
 
 // deriveEntry returns the entry of a server that has none, because it has needed no grant or an earlier cluster has granted it.
-func (p *pass) deriveEntry(rollout *Rollout, server *Server, isOpen bool) Entry {
+// previous is zero, or the entry in PhaseAbsent or PhaseUnknown that the server's report replaces.
+func (p *pass) deriveEntry(rollout *Rollout, server *Server, isOpen bool, previous Entry) Entry {
 	entry := p.newEntry(rollout, server)
 	switch {
 	case server.IsReachable && server.Report.IsActivating && server.Report.AwaitedPosition == rollout.Position:
 		entry.Phase, entry.IsExempt = PhaseGranted, isExempt(rollout, server)
-	case !isOpen:
-	case server.IsReachable && server.Report.RunningPosition == rollout.Position && server.Report.IsLoaded:
+	case server.IsReachable && server.Report.RunningPosition == rollout.Position && server.Report.IsLoaded &&
+		(isOpen || server.Report.Health == HealthUnhealthy && p.isUnproven(rollout)):
 		entry.Phase = PhaseObserved
+	case !isOpen:
+	case server.IsReachable && p.mayHaveLostFailure(rollout, server, previous):
+		entry.Phase, entry.HasLostDisk = PhaseUnknown, true
 	case server.IsReachable:
-	case (p.isNewCluster || rollout.PredatesCluster && !server.HasReport) && !server.hasPassed(rollout.Position) &&
+	case (p.input.IsNewCluster || rollout.PredatesCluster && !server.HasReport) && !server.hasPassed(rollout.Position) &&
 		(!entry.IsCanary || p.channel.SelectRelease(server.Member) == p.channel.Staged):
 		entry.Phase = PhaseUnknown
 	default:
-		entry.Phase = PhaseAbsent
+		entry.Phase, entry.Labels = PhaseAbsent, server.Labels
 	}
 	return entry
-}
-
-// applyRemoval returns the entry of a server that has left the fleet or the channel. Its failure stays.
-func applyRemoval(entry Entry) Entry {
-	hasLeftCleanly := entry.Presence == PresenceDeparted || entry.IsEphemeral && entry.Presence == PresenceReporting
-	switch {
-	case entry.IsExempt:
-		return Entry{}
-	case entry.Cause != "":
-		entry.Phase, entry.Presence, entry.IsRetry = PhaseFailed, PresenceReporting, false
-		return entry
-	case entry.isMonitored() && !hasLeftCleanly:
-		entry.Presence = PresenceLost
-		return entry
-	case entry.Phase == PhaseUnknown && entry.IsCanary:
-		return entry
-	default:
-		return Entry{}
-	}
 }
 
 // applyReport returns the entry that follows from the last report of server.
 func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry {
 	if server.IsReachable && (entry.Phase == PhaseAbsent || entry.Phase == PhaseUnknown) {
-		entry = p.deriveEntry(rollout, server, p.isOpen(rollout))
+		entry = p.deriveEntry(rollout, server, p.isOpen(rollout), entry)
 	}
-	entry = p.applyFailures(rollout, server, p.applyUngrantedActivation(rollout, server, entry))
+	entry = p.applyFailures(rollout, server, applyActivationProgress(rollout, server, p.applyUngrantedActivation(rollout, server, entry)))
 	if server.IsReachable {
 		entry = p.applySuccess(rollout, server, entry)
 	} else if entry.Phase == PhaseGranted && server.Report.RunningPosition == rollout.Position && server.Report.IsHealthy() && server.HasDeparted {
@@ -147,7 +136,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	case server.IsReachable, !entry.isMonitored():
 		entry.Presence = PresenceReporting
 	case server.HasDeparted && entry.Phase == PhaseObserved:
-		entry.Presence = PresenceDeparted
+		entry.Presence, entry.HadRelease = PresenceDeparted, false
 	case server.SilentTime >= LossTimeout:
 		entry.Presence = PresenceLost
 	case server.isAbsent():
@@ -156,7 +145,19 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	return entry
 }
 
-// applyFailures also applies to the last report of an unreachable server.
+// applyActivationProgress records the switch of a granted server, and ends the grant of one that no pass has seen healthy after its hook.
+func applyActivationProgress(rollout *Rollout, server *Server, entry Entry) Entry {
+	report := server.Report
+	if entry.Phase != PhaseGranted || report.RunningPosition != rollout.Position {
+		return entry
+	}
+	if entry.HasSwitched = true; server.IsReachable && report.IsLoaded && report.Health == HealthUnhealthy && report.AwaitedPosition != rollout.Position {
+		entry.Phase, entry.IsRetry = PhaseObserved, false
+	}
+	return entry
+}
+
+// applyFailures also applies to the last report of an unreachable server. Under a cordon, only a failed activation counts.
 func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entry {
 	report := server.Report
 	isRunning := report.RunningPosition == rollout.Position || report.hasWrongVariant() && report.RunningName == rollout.ReleaseName
@@ -166,13 +167,15 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 		if entry.RecordPosition.Compare(rollout.HaltClearedPosition) < 0 {
 			entry.Phase, entry.Cause = PhaseExcused, ""
 		}
-	case entry.Phase == PhaseObserved && entry.IsSilent() && entry.Cause == "" && server.IsReachable && report.RunningPosition.Compare(rollout.Position) < 0:
+	case p.fleet.IsCordoned(server.Name):
+		entry.HadRelease = false
+	case entry.Cause == "" && hasReturnedWithEarlierDisk(rollout, server, entry):
 		entry.Cause, entry.RecordPosition = "the server went silent, and returned with an earlier or empty disk", p.fleet.Position
 	case !isRunning, entry.Phase == PhaseExcused, entry.Cause != "" && !entry.IsRetry:
 	case report.Fault != "" && report.FaultRecordPosition.Compare(entry.RecordPosition) >= 0 && report.FaultRecordPosition.Compare(rollout.HaltClearedPosition) >= 0 &&
 		entry.isMonitored() && rollout.Result != ResultSucceeded && !p.isTrusted(rollout):
 		entry.Cause, entry.RecordPosition, entry.IsRetry = truncateCause(report.Fault), report.FaultRecordPosition, false
-	case report.Health == HealthUnhealthy && report.IsLoaded && !report.hasWrongVariant() && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isOpen(rollout):
+	case report.Health == HealthUnhealthy && report.IsLoaded && !report.hasWrongVariant() && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isUnproven(rollout):
 		entry.Cause, entry.RecordPosition = "the health check fails", p.fleet.Position
 	}
 	return entry
@@ -189,6 +192,9 @@ func truncateCause(cause string) string {
 // applySuccess applies the report of a reachable server.
 func (p *pass) applySuccess(rollout *Rollout, server *Server, entry Entry) Entry {
 	isHealthy := server.isHealthyOn(rollout.Position)
+	if isHealthy && entry.Phase == PhaseFailed && entry.IsSelfGranted { // An agent that predates the controller has repeated its hook.
+		entry.Phase, entry.IsRetry = PhaseGranted, true
+	}
 	if isHealthy && (entry.Phase == PhaseGranted || entry.Phase == PhaseExcused) {
 		if entry.Phase = PhaseObserved; entry.IsRetry {
 			entry.Cause, entry.IsRetry = "", false

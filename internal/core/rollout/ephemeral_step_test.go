@@ -15,11 +15,11 @@ func TestStepWaitsForAGrantedEphemeralServerThatReturnsWithAnEmptyDisk(t *testin
 	planned.Plan = &record.Plan{ReleasePosition: fleet.Position, Steps: []record.Step{{{Server: baked.Name}, {Server: emptied.Name}}}, BakeDuration: time.Second}
 	fleet.Channels["llm"] = planned
 	baked.Report.RunningName, baked.Report.RunningPosition, baked.Report.AwaitedPosition = "v2", fleet.Position, record.Position{}
-	emptied.IsEphemeral, emptied.Report = true, Report{MaxReloadPercent: 25}
+	emptied.JoinPosition, emptied.Report = fleet.Position, Report{MaxReloadPercent: 25}
 	var channel Channel
 	entries := channel.addRollout(fleet.Position, "v2").Entries
 	entries[baked.Name] = Entry{Phase: PhaseObserved, Location: baked.Location}
-	entries[emptied.Name] = Entry{Phase: PhaseGranted, Presence: PresenceSilent, Location: emptied.Location, IsEphemeral: true}
+	entries[emptied.Name] = Entry{Phase: PhaseGranted, Presence: PresenceSilent, Location: emptied.Location}
 	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": {baked, emptied, servers[2]}}})
 	require.Zero(t, state.Channels["llm"].Rollouts[0].StepIndex)
 }

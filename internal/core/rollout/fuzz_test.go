@@ -59,7 +59,7 @@ func newFuzzedServers(data []byte) (servers []Server) {
 				FailedPosition: failed.Position, FailureRecordPosition: failed.Position, Fault: map[bool]string{true: "crash"}[isSet(0)], FaultRecordPosition: running.Position,
 				IsLoaded: !isSet(1), IsActivating: isSet(2), IsConfirmed: isSet(3), MaxReloadPercent: []int{25, 0, 50, 100}[fields[1]>>4&3], MaxFailureCount: 2,
 			},
-			HasReport: !isSet(4), IsReachable: !isSet(5), HasDeparted: isSet(6), IsEphemeral: isSet(7), SilentTime: duration, HealthyTime: duration,
+			HasReport: !isSet(4), IsReachable: !isSet(5), HasDeparted: isSet(6), HasLeft: isSet(7), SilentTime: duration, HealthyTime: duration,
 		})
 	}
 	return servers
@@ -80,7 +80,7 @@ func FuzzAdvanceDecodedState(f *testing.F) {
 			return
 		}
 		state, fleet, servers := DecodeState(&encoded), newFuzzedFleet(flags), newFuzzedServers(serverData)
-		input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}, IsNewCluster: isNewCluster}
+		input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}, IsNewCluster: isNewCluster, ListeningTime: time.Duration(flags) * time.Second}
 		next := Advance(state, input)
 		require.Equal(t, DecodeState(&encoded), state, "Advance has modified its argument")
 		require.Equal(t, next, Advance(state, input), "Advance is not deterministic")

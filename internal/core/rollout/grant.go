@@ -104,7 +104,7 @@ func (p *pass) grantActivation(rollout *Rollout, server *Server) {
 	} else if entry.Phase == PhaseFailed && server.Report.IsRetryAfterRepair {
 		entry.IsRetry = true // Its Cause, and so any halt, stands until the hook succeeds.
 	}
-	entry.IsSelfGranted = false
+	entry.IsSelfGranted, entry.HadRelease, entry.HasSwitched = false, server.Report.RunningName != "", false
 	entry.Phase, entry.IsExempt = PhaseGranted, entry.IsExempt && entry.Phase != PhaseObserved || isExempt(rollout, server)
 	for _, other := range p.Rollouts {
 		if earlier := other.Entries[server.Name]; earlier.Phase == PhaseGranted {
@@ -116,6 +116,7 @@ func (p *pass) grantActivation(rollout *Rollout, server *Server) {
 
 // occupiesSlot reports whether server counts towards the limit of its rack in rollout. A server that has
 // gone silent holds a slot only against the release that may have caused that, and only if failures halt it.
+// A plan counts a lost server among its failures instead.
 func (p *pass) occupiesSlot(rollout *Rollout, server *Server) bool {
 	if p.fleet.IsCordoned(server.Name) {
 		return false
@@ -126,7 +127,8 @@ func (p *pass) occupiesSlot(rollout *Rollout, server *Server) bool {
 	if !server.IsReachable {
 		entry := p.getEffectiveEntry(rollout, server.Name)
 		isSuspected := entry.IsSilent() || entry.isMonitored() && entry.Presence != PresenceDeparted
-		if isSuspected && !entry.IsExempt && !p.isTrusted(rollout) && getMaxFailureCount(p.racks[server.Location]) > 0 {
+		isCountedByPlan := entry.Presence == PresenceLost && findPlan(p.channel, rollout.Position) != nil
+		if isSuspected && !isCountedByPlan && !entry.IsExempt && !p.isTrusted(rollout) && getMaxFailureCount(p.racks[server.Location]) > 0 {
 			return true
 		}
 	}

@@ -92,23 +92,41 @@ func (p *pass) updateHalts() {
 		if findRelease(p.channel, rollout.Position) == nil || p.isTrusted(rollout) {
 			continue
 		}
-		if failures := p.listFailures(p.fleet, p.name, rollout); len(failures) > 0 {
+		failures := slices.DeleteFunc(p.listFailures(p.fleet, p.name, rollout), func(failure Failure) bool { return p.awaitsStep(rollout, failure) })
+		if len(failures) > 0 {
 			p.applyHalt(rollout, HaltSuspended, failures)
-			p.applyHalt(rollout, HaltFailed, slices.DeleteFunc(failures, func(failure Failure) bool { return !failure.IsDefinite() }))
+			p.applyHalt(rollout, HaltFailed, slices.DeleteFunc(failures, func(failure Failure) bool { return !p.isFinal(rollout, failure) }))
 		}
 	}
 }
 
-// applyHalt sets halt wherever failures exceed a limit.
+// awaitsStep reports whether failure is a requested retry or a lost disk in a step that the plan has not reached. It counts from that step on.
+func (p *pass) awaitsStep(rollout *Rollout, failure Failure) bool {
+	plan, server := findPlan(p.channel, rollout.Position), p.byName[failure.NodeName]
+	return (failure.IsRetrying && !failure.IsRetry || failure.HasLostDisk) && plan != nil && server != nil && plan.FindStepIndex(server.Member) > rollout.StepIndex
+}
+
+// isFinal reports whether neither the end of a short network fault nor a retry that its server can perform may end failure.
+func (p *pass) isFinal(rollout *Rollout, failure Failure) bool {
+	server := p.byName[failure.NodeName]
+	canRetry := server != nil && failure.Presence != PresenceLost && (server.IsReachable || server.SilentTime < LossTimeout) &&
+		server.Report.RunningPosition.Compare(rollout.Position) <= 0
+	return failure.IsDefinite() && (!failure.IsRetrying || !canRetry)
+}
+
+// applyHalt sets halt wherever failures exceed a limit. A plan has its own limit, also after its success while it
+// tolerates failures. Only that limit gives it HaltFailed, so a plan never fails in one rack alone.
 func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 	plan, byRack := findPlan(p.channel, rollout.Position), map[topology.Location][]Failure{}
-	isPlanned := plan != nil && rollout.Result == ResultNone
+	isPlanned := plan != nil && (rollout.Result == ResultNone || len(failures) <= p.getToleratedCount(plan))
 	for _, failure := range failures {
 		byRack[failure.Location] = append(byRack[failure.Location], failure)
 	}
 	for location, rackFailures := range byRack {
 		maxCount := getMaxFailureCount(p.racks[location])
-		silentCount := countFunc(rackFailures, func(failure Failure) bool { return failure.IsSilent() && p.byName[failure.NodeName] != nil })
+		silentCount := countFunc(rackFailures, func(failure Failure) bool {
+			return failure.IsSilent() && p.byName[failure.NodeName] != nil && (!isPlanned || halt == HaltSuspended && failure.Presence != PresenceLost)
+		})
 		if maxCount > 0 && (!isPlanned && len(rackFailures) >= maxCount || silentCount >= p.computeSlotCount(rollout, location)) {
 			rollout.setRackHalt(location, halt)
 		}
@@ -151,7 +169,11 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 		}
 		return plan.MayBeInStep(member, rollout.StepIndex)
 	})
-	return len(failures) > max(plan.MaxFailureCount, len(p.servers)*plan.MaxFailurePercent/100) || 2*failedCount > serverCount
+	return len(failures) > p.getToleratedCount(plan) || 2*failedCount > serverCount
+}
+
+func (p *pass) getToleratedCount(plan *record.Plan) int {
+	return max(plan.MaxFailureCount, len(p.servers)*plan.MaxFailurePercent/100)
 }
 
 // getMaxFailureCount returns the lowest positive Report.MaxFailureCount of servers, or 0.

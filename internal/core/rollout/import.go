@@ -2,13 +2,14 @@ package rollout
 
 import (
 	"maps"
+	"slices"
 
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
 
 // ImportRollout returns s with a rollout that a version before the controller has recorded. unfinished
-// says for each server without a success whether it has failed. It gets a self-granted entry, which its next report resolves.
+// says for each server without a success whether it has failed. It gets a self-granted entry, whose failure only a success or a command ends.
 func (s State) ImportRollout(fleet record.State, channelName string, position record.Position, hasSucceeded bool, unfinished map[topology.Member]bool) State {
 	channel := fleet.GetChannel(channelName)
 	release := findRelease(channel, position)
@@ -23,7 +24,8 @@ func (s State) ImportRollout(fleet record.State, channelName string, position re
 	for member, hasFailed := range unfinished {
 		entry := Entry{Phase: PhaseGranted, IsSelfGranted: true, Location: member.Location, IsCanary: release == channel.Staged}
 		if hasFailed {
-			entry.Presence = PresenceLost
+			entry.Phase, entry.Cause = PhaseFailed, "the activation failed before the upgrade"
+			entry.RecordPosition = slices.MaxFunc([]record.Position{position, channel.HookRetryPosition, channel.HaltClearedPosition}, record.Position.Compare)
 		}
 		rollout.Entries[member.Name] = entry
 	}

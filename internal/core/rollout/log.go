@@ -24,8 +24,9 @@ func NewContribution(address string, state State) *trackerpb.ControllerEntry {
 
 // NewEntry returns the entry that applies Advance to l, or nil if that changes nothing. Its version is at least
 // minVersion, which the leader takes from its clock, so that versions also grow after the loss of every disk.
-func (l Log) NewEntry(fleet record.State, servers map[string][]Server, minVersion uint64) *trackerpb.ControllerEntry {
-	next := Advance(l.State, Input{Fleet: fleet, Servers: servers, IsNewCluster: !l.IsStarted})
+func (l Log) NewEntry(input Input, minVersion uint64) *trackerpb.ControllerEntry {
+	input.IsNewCluster = !l.IsStarted
+	next := Advance(l.State, input)
 	if next.Version = max(l.State.Version+1, minVersion); !l.IsStarted {
 		return &trackerpb.ControllerEntry{Change: EncodeState(next)}
 	}

@@ -31,11 +31,11 @@ func TestOneEntryGrantsEveryRack(t *testing.T) {
 	var log Log
 	var grantCounts []int
 	for range 6 {
-		entry := log.NewEntry(fleet, map[string][]Server{"llm": servers}, 0)
+		entry := log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0)
 		require.Less(t, proto.Size(entry), 512<<10)
 		log = log.ApplyEntry(entry)
 		require.Equal(t, log, DecodeLog(EncodeLog(log)))
-		require.Nil(t, log.NewEntry(fleet, map[string][]Server{"llm": servers}, 0), "the same input changes nothing")
+		require.Nil(t, log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0), "the same input changes nothing")
 		grantCount := 0
 		for index, server := range servers {
 			if log.State.Assign(fleet, "llm", server.Member, server.Report).GrantedPosition == fleet.Position {
@@ -56,16 +56,16 @@ func TestLogStartsFromTheNewestContribution(t *testing.T) {
 		log = log.ApplyEntry(NewContribution(address, State{Version: version}))
 		require.False(t, log.AwaitsContribution(address))
 	}
-	log = log.ApplyEntry(log.NewEntry(record.State{}, nil, 0))
+	log = log.ApplyEntry(log.NewEntry(Input{}, 0))
 	require.Equal(t, uint64(8), log.State.Version)
 	require.Equal(t, log, log.ApplyEntry(NewContribution("d", State{Version: 9})))
 }
 
 func TestLogIgnoresAChangeOfAnotherState(t *testing.T) {
 	fleet, servers := newLargeFleet()
-	lateStart := Log{}.NewEntry(record.State{}, nil, 9)
-	log := Log{}.ApplyEntry(Log{}.NewEntry(record.State{}, nil, 0))
-	first, second := log.NewEntry(fleet, map[string][]Server{"llm": servers[:1]}, 5), log.NewEntry(fleet, map[string][]Server{"llm": servers[1:2]}, 6)
+	lateStart := Log{}.NewEntry(Input{}, 9)
+	log := Log{}.ApplyEntry(Log{}.NewEntry(Input{}, 0))
+	first, second := log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[:1]}}, 5), log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[1:2]}}, 6)
 	expected := log.ApplyEntry(first)
 	require.Len(t, expected.State.Channels["llm"].FindRollout(fleet.Position).Entries, 1)
 	require.Equal(t, expected, expected.ApplyEntry(second).ApplyEntry(lateStart))
@@ -73,8 +73,8 @@ func TestLogIgnoresAChangeOfAnotherState(t *testing.T) {
 
 func BenchmarkNewEntry(b *testing.B) {
 	fleet, servers := newLargeFleet()
-	log := Log{}.ApplyEntry(Log{}.NewEntry(fleet, map[string][]Server{"llm": servers}, 0))
+	log := Log{}.ApplyEntry(Log{}.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0))
 	for b.Loop() {
-		log.NewEntry(fleet, map[string][]Server{"llm": servers}, 0)
+		log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0)
 	}
 }

@@ -36,8 +36,8 @@ func TestRetryAfterARepairEndsAHaltOnlyByItsSuccess(t *testing.T) {
 	require.Equal(t, []int{0}, listGranted(state))
 	state = applyReport(state, pending)
 	require.Equal(t, []int{0}, listGranted(state))
-	require.True(t, isHalted(state))
+	require.Equal(t, HaltSuspended, state.Channels["llm"].FindRollout(fleet.Position).GetHalt(servers[0].Location))
 	require.True(t, isHalted(applyReport(state, failed)))
 	require.Empty(t, listGranted(applyReport(state, failed)))
-	require.False(t, isHalted(applyReport(state, loaded)))
+	require.False(t, applyReport(state, loaded).Channels["llm"].FindRollout(fleet.Position).HasHalt())
 }

@@ -74,8 +74,10 @@ type Server struct {
 	// Report is the last one. Without HasReport it is zero.
 	Report                 Report
 	HasReport, IsReachable bool
-	// HasDeparted is set after a clean exit.
-	HasDeparted, IsEphemeral bool
+	// HasDeparted is set after a clean exit, and HasLeft if that has removed the name from the fleet.
+	HasDeparted, HasLeft bool
+	// JoinPosition is that of the newest record when the leader saw the server join the fleet, or zero.
+	JoinPosition record.Position
 	// SilentTime is how long a tracker has listened without receiving a report.
 	SilentTime time.Duration
 	// RequestTime is how long Report.AwaitedPosition has had its value.

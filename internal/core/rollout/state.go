@@ -5,7 +5,8 @@
 //
 // A grant holds one of its rack's slots until the server reports a result. Silence is never success: a silent
 // server keeps its slot, and counts as a failure until it reports again. A reported failure ends only
-// by an operator's command, or by a successful retry after a repair of bit rot. docs/activation.md has the rules.
+// by an operator's command, or by a successful retry after a repair of bit rot. The expiry of a server is a silence
+// like any other. updateHalts alone decides the halts, which the commands and the status read. docs/activation.md has the rules.
 //
 // No function performs I/O or reads a clock. A State is immutable once it has been returned.
 package rollout
@@ -25,7 +26,7 @@ type Phase uint8
 const (
 	// PhaseAbsent is that of an unreachable server which is known to have no grant.
 	PhaseAbsent Phase = iota + 1
-	// PhaseUnknown is that of an unreachable server which an earlier cluster may have granted.
+	// PhaseUnknown is that of an unreachable or emptied server which an earlier cluster may have granted.
 	PhaseUnknown
 	// PhaseGranted lasts until the server reports a result.
 	PhaseGranted
@@ -67,8 +68,13 @@ type Entry struct {
 	// IsExempt is set if a successful rollout supplies the server's first release, or still observes it. It has no slot, and counts in no halt.
 	IsExempt bool
 	// IsRetry is set while the grant follows a retry-hook or a repair, or is self-granted and follows a silence. Its success clears Cause.
-	IsRetry     bool
-	IsEphemeral bool
+	IsRetry bool
+	// HadRelease is set if the server had a release at its grant, and HasSwitched once it has reported the switch. They reveal a lost disk.
+	HadRelease, HasSwitched bool
+	// HasLostDisk is set in PhaseUnknown if the server has reported an empty disk to a rollout that LacksHistory.
+	HasLostDisk bool
+	// Labels is set in PhaseAbsent, so that an expired server still counts in its step.
+	Labels topology.Labels
 	// IsSelfGranted is set if an agent that predates the controller has started the activation. After its upgrade, it needs a slot to continue.
 	IsSelfGranted bool
 }
@@ -85,9 +91,9 @@ type Halt uint8
 // The values of Halt.
 const (
 	HaltNone Halt = iota
-	// HaltSuspended rests on servers that have been silent for less than LossTimeout, or are in PhaseUnknown.
+	// HaltSuspended rests on failures that may yet end: a silence below LossTimeout, PhaseUnknown, or a pending retry.
 	HaltSuspended
-	// HaltFailed rests on reported failures and lost servers.
+	// HaltFailed rests on reported failures and lost servers. It starts the rollback of a plan.
 	HaltFailed
 )
 
@@ -110,6 +116,8 @@ type Rollout struct {
 	StepIndex int
 	// IsBaking is set once every reachable server of the step has been healthy.
 	IsBaking bool
+	// MissingCount is the number of healthy servers that the step of a plan lacks, while it has none left to activate.
+	MissingCount int
 	// Halt applies to every rack. RackHalts omits HaltNone.
 	Halt      Halt
 	RackHalts map[topology.Location]Halt
@@ -119,6 +127,8 @@ type Rollout struct {
 	HaltClearedPosition record.Position
 	// PredatesCluster is set if an earlier cluster may have granted servers of which this one has no entry.
 	PredatesCluster bool
+	// LacksHistory is set if a cluster has started without a state of the rollout, as after the loss of the trackers' disks.
+	LacksHistory bool
 	// Entries, by node name, omits the servers that need no grant, and those that have since loaded a later release.
 	Entries map[string]Entry
 }
@@ -155,6 +165,9 @@ func (r *Rollout) IsHalted() bool {
 	return r != nil && (r.Halt == HaltFailed || slices.Contains(slices.Collect(maps.Values(r.RackHalts)), HaltFailed))
 }
 
+// HasHalt reports whether any rack has a halt, even a suspended one.
+func (r *Rollout) HasHalt() bool { return r.Halt != HaltNone || len(r.RackHalts) > 0 }
+
 func (r *Rollout) setRackHalt(location topology.Location, halt Halt) {
 	if r.RackHalts == nil {
 		r.RackHalts = map[topology.Location]Halt{}
@@ -186,6 +199,10 @@ func (c Channel) FindRollout(position record.Position) *Rollout {
 		return c.Rollouts[index]
 	}
 	return nil
+}
+
+func (c Channel) hasGrantedEntry(nodeName string) bool {
+	return slices.ContainsFunc(c.Rollouts, func(rollout *Rollout) bool { return rollout.Entries[nodeName].Phase == PhaseGranted })
 }
 
 // hasLoadedAfter reports whether the server called nodeName has successfully activated a release above position.

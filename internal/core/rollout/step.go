@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 // stepCounts divides the uncordoned servers that a plan has reached.
@@ -18,12 +19,16 @@ type stepCounts struct {
 // advanceSteps moves rollout, that of the active release, past each finished step. Without a plan it has only the last.
 func (p *pass) advanceSteps(rollout *Rollout) {
 	plan := cmp.Or(p.channel.GetPlan(), &record.Plan{})
-	for rollout.Result == ResultNone && p.toleratesFailures(rollout) {
+	for rollout.MissingCount = 0; rollout.Result == ResultNone && p.toleratesFailures(rollout); {
 		counts, isLast := p.countStep(rollout, plan), rollout.StepIndex >= len(plan.Steps)
 		if isLast {
 			counts.absent, counts.excused = counts.absent+counts.excused, 0
 		}
-		if counts.pending > 0 || counts.healthy+counts.excused < max(counts.absent, 1) {
+		missingCount := max(counts.absent, 1) - counts.healthy - counts.excused
+		if counts.pending == 0 && p.channel.GetPlan() != nil {
+			rollout.MissingCount = max(missingCount, 0)
+		}
+		if counts.pending > 0 || missingCount > 0 {
 			return
 		}
 		if rollout.IsBaking = counts.baking > 0; rollout.IsBaking {
@@ -33,6 +38,7 @@ func (p *pass) advanceSteps(rollout *Rollout) {
 			p.markSucceeded(rollout, len(plan.Steps))
 		} else {
 			rollout.StepIndex++
+			p.updateHalts()
 		}
 	}
 }
@@ -58,9 +64,9 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		if plan.IsInStep(server.Member, rollout.StepIndex) {
 			own = &counts
 		}
-		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking || server.IsEphemeral && server.Report.RunningName == "" && !entry.isMonitored()
+		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking
 		switch {
-		case hasPlan && entry.isFailure():
+		case hasPlan && entry.isFailure(), entry.HasLostDisk:
 			own.absent++
 		case server.isHealthyOn(rollout.Position):
 			if own.healthy++; (server.HealthyTime < plan.BakeDuration || server.Report.Health == HealthFailing) && !isLate {
@@ -72,17 +78,33 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 			own.healthy++
 		case entry.Phase == PhaseExcused, server.IsReachable && p.isUnhealthy(rollout, server.Name) && p.isTrusted(rollout):
 			own.excused++
-		case server.IsEphemeral && !server.IsReachable && !entry.isMonitored():
 		case server.isAbsent(), server.hasPassed(rollout.Position), !server.IsReachable && !entry.isMonitored() && !hasPlan:
 			own.absent++
-		case !isLate:
+		case isLate:
+		case !entry.isMonitored() && p.hasJoinedDuringRollout(server):
+			own.absent++
+		default:
 			counts.pending++
+		}
+	}
+	for name, entry := range rollout.Entries {
+		if entry.Phase == PhaseAbsent && p.byName[name] == nil && !p.fleet.IsCordoned(name) &&
+			plan.IsInStep(topology.Member{Location: entry.Location, Name: name, Labels: entry.Labels}, rollout.StepIndex) {
+			counts.absent++ // It has expired.
 		}
 	}
 	if hasPlan && bakedCount == 0 && counts.healthy > 0 {
 		counts.baking++ // Only late servers remain.
 	}
 	return counts
+}
+
+// hasJoinedDuringRollout reports whether server has joined a channel with an earlier release since the
+// command that selected the active one, and has no release yet. Autoscaling would otherwise delay a step indefinitely.
+func (p *pass) hasJoinedDuringRollout(server *Server) bool {
+	active := p.channel.Active
+	return server.Report.RunningName == "" && len(p.channel.PastRollouts) > 0 &&
+		server.JoinPosition.Compare(active.Position) >= 0 && server.JoinPosition.Compare(active.SelectedPosition) >= 0
 }
 
 // markSucceeded drops the failures that the release has overcome. The rest of an observation matters only to CountSilentServers.
@@ -94,7 +116,7 @@ func (p *pass) markSucceeded(rollout *Rollout, lastStepIndex int) {
 	for name, entry := range rollout.Entries {
 		switch entry.Phase {
 		case PhaseObserved, PhaseConfirmed:
-			rollout.Entries[name] = Entry{Phase: entry.Phase, Presence: entry.Presence, IsExempt: entry.Phase == PhaseObserved, Location: entry.Location, IsEphemeral: entry.IsEphemeral}
+			rollout.Entries[name] = Entry{Phase: entry.Phase, Presence: entry.Presence, IsExempt: entry.Phase == PhaseObserved, Location: entry.Location}
 		case PhaseUnknown:
 			delete(rollout.Entries, name)
 		}

@@ -179,7 +179,6 @@ type RolloutEntry struct {
 	IsLate         bool               `protobuf:"varint,9,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	IsExempt       bool               `protobuf:"varint,10,opt,name=is_exempt,json=isExempt,proto3" json:"is_exempt,omitempty"`
 	IsRetry        bool               `protobuf:"varint,11,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	IsEphemeral    bool               `protobuf:"varint,12,opt,name=is_ephemeral,json=isEphemeral,proto3" json:"is_ephemeral,omitempty"`
 	IsSelfGranted  bool               `protobuf:"varint,13,opt,name=is_self_granted,json=isSelfGranted,proto3" json:"is_self_granted,omitempty"`
 	HadRelease     bool               `protobuf:"varint,14,opt,name=had_release,json=hadRelease,proto3" json:"had_release,omitempty"`
 	HasSwitched    bool               `protobuf:"varint,15,opt,name=has_switched,json=hasSwitched,proto3" json:"has_switched,omitempty"`
@@ -292,13 +291,6 @@ func (x *RolloutEntry) GetIsExempt() bool {
 func (x *RolloutEntry) GetIsRetry() bool {
 	if x != nil {
 		return x.IsRetry
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetIsEphemeral() bool {
-	if x != nil {
-		return x.IsEphemeral
 	}
 	return false
 }
@@ -934,7 +926,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\x9c\x04\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xff\x03\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
@@ -947,14 +939,13 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\ais_late\x18\t \x01(\bR\x06isLate\x12\x1b\n" +
 	"\tis_exempt\x18\n" +
 	" \x01(\bR\bisExempt\x12\x19\n" +
-	"\bis_retry\x18\v \x01(\bR\aisRetry\x12!\n" +
-	"\fis_ephemeral\x18\f \x01(\bR\visEphemeral\x12&\n" +
+	"\bis_retry\x18\v \x01(\bR\aisRetry\x12&\n" +
 	"\x0fis_self_granted\x18\r \x01(\bR\risSelfGranted\x12\x1f\n" +
 	"\vhad_release\x18\x0e \x01(\bR\n" +
 	"hadRelease\x12!\n" +
 	"\fhas_switched\x18\x0f \x01(\bR\vhasSwitched\x12\"\n" +
 	"\rhas_lost_disk\x18\x10 \x01(\bR\vhasLostDisk\x12\x16\n" +
-	"\x06labels\x18\x11 \x01(\tR\x06labels\"F\n" +
+	"\x06labels\x18\x11 \x01(\tR\x06labelsJ\x04\b\f\x10\r\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +

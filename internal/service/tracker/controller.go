@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -38,6 +39,11 @@ type controller struct {
 	// relayedReports holds, by node name, the reports that the leader has from other members.
 	relayedReports map[string]*relayedReport
 	reportOrder    reportOrder
+	// listed holds the servers of the last pass, by name.
+	listed    map[string]*listedServer
+	passCount uint64
+	// expiringSince is zero unless this tracker expires the silent ephemeral nodes.
+	expiringSince time.Time
 }
 
 func (c *controller) notifyChange() {
@@ -52,7 +58,7 @@ func (t *Tracker) runController(ctx context.Context) {
 	for {
 		startedAt := time.Now()
 		if view := t.group.GetControllerView(); !view.LeaderSince.IsZero() && t.isCaughtUp() {
-			if entry := view.Log.NewEntry(view.Newest.GetState(), t.listControlledServers(view.LeaderSince), uint64(startedAt.UnixMicro())); entry != nil {
+			if entry := view.Log.NewEntry(t.buildControllerInput(view), uint64(startedAt.UnixMicro())); entry != nil {
 				t.group.ProposeControllerEntry(view, entry)
 			}
 		}
@@ -65,6 +71,20 @@ func (t *Tracker) runController(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (t *Tracker) buildControllerInput(view consensus.ControllerView) rollout.Input {
+	input := rollout.Input{Fleet: view.Newest.GetState(), Servers: t.listControlledServers(view.LeaderSince)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	input.ListeningTime = min(now.Sub(view.LeaderSince), t.measureListeningTime(now))
+	input.FindRemovalCause = func(name string) membership.RemovalCause {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return t.findRemovalCause(name)
+	}
+	return input
 }
 
 // logRolloutChanges logs each step, halt and result that next adds to previous.

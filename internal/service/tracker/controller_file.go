@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -21,6 +23,8 @@ const (
 	controllerFileName = "controller.pb"
 	// attemptFileName is the file in which versions before the controller kept activation attempts.
 	attemptFileName = "attempts.pb"
+	// maxSaveDelay is the longest time for which a write of controllerFileName delays the assignments.
+	maxSaveDelay = 2 * time.Second
 )
 
 func (c *controller) getAttemptFilePath() string {
@@ -77,38 +81,69 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 	}
 	// One pass derives the halts, and lists the servers without an attempt as absent.
 	if newest := t.ledger.GetNewest(); state.Version > 0 || newest != nil && newest.PredatesVersion5 {
-		state = rollout.Advance(state, rollout.Input{Fleet: fleet, Servers: t.listControlledServers(time.Now())})
+		state = rollout.Advance(state, rollout.Input{Fleet: fleet, Servers: t.listControlledServers(time.Now()), ListeningTime: rollout.LossTimeout})
 		state.Version++
 	}
 	return state
 }
 
 // runControllerSaver saves each state of the controller, and then publishes its assignments, until ctx is cancelled.
-// It also publishes after a failed write, since a new cluster takes every unreachable server for granted.
+// It also publishes after a failed or hung write, since a new cluster takes every unreachable server for granted.
 func (t *Tracker) runControllerSaver(ctx context.Context) {
 	var savedVersion uint64
 	var previousError error
+	saveState := func(state rollout.State) {
+		if state.Version == savedVersion {
+			return
+		}
+		err := trackerpb.WriteFile(t.controller.filePath, &trackerpb.ControllerFile{FormatVersion: trackerpb.FileFormatVersion, State: t.controller.encodeState(state)})
+		if err == nil && savedVersion == 0 {
+			_ = os.Remove(t.controller.getAttemptFilePath())
+			_ = os.Remove(t.controller.getAttemptFilePath() + ".reserve")
+		}
+		if err == nil {
+			savedVersion = state.Version
+		} else if previousError == nil {
+			t.logger.Error("state of the rollout controller not saved", "error", err)
+		}
+		previousError = err
+	}
+	writes := boundedWrites{onLateEnd: t.controller.saveRequests.Notify}
+	defer writes.running.Wait()
 	for t.controller.saveRequests.Wait(ctx) {
 		t.mutex.Lock()
 		t.observation.notifyChange()
 		t.mutex.Unlock()
 		view := t.group.GetControllerView()
-		t.events.ObserveController(view)
-		if state := view.Log.State; view.IsCurrent && state.Version != savedVersion {
-			err := trackerpb.WriteFile(t.controller.filePath, &trackerpb.ControllerFile{FormatVersion: trackerpb.FileFormatVersion, State: t.controller.encodeState(state)})
-			if err == nil && savedVersion == 0 {
-				_ = os.Remove(t.controller.getAttemptFilePath())
-				_ = os.Remove(t.controller.getAttemptFilePath() + ".reserve")
-			}
-			if err == nil {
-				savedVersion = state.Version
-			} else if previousError == nil {
-				t.logger.Error("state of the rollout controller not saved", "error", err)
-			}
-			previousError = err
+		if t.events.ObserveController(view); view.IsCurrent {
+			writes.runWrite(func() { saveState(view.Log.State) })
 		}
 		startedAt := time.Now()
 		t.publishAssignments(view)
 		wakeup.Sleep(ctx, min(controllerIdleFactor*time.Since(startedAt), controllerInterval))
 	}
+}
+
+// boundedWrites runs one write at a time, and waits for each for at most maxSaveDelay. Without that bound, a
+// tracker with a hung disk would leave its servers with an assignment that the other members have since revoked.
+type boundedWrites struct {
+	onLateEnd func()
+	running   sync.WaitGroup
+	isBusy    atomic.Bool
+}
+
+// runWrite skips write while an earlier one is running. It calls onLateEnd at the end of a write that has outlasted the wait.
+func (w *boundedWrites) runWrite(write func()) {
+	if w.isBusy.Swap(true) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxSaveDelay)
+	w.running.Go(func() {
+		write()
+		w.isBusy.Store(false)
+		if cancel(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			w.onLateEnd()
+		}
+	})
+	<-ctx.Done()
 }

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,11 +26,12 @@ const (
 	namesPerBucket = 8
 )
 
-// relayedReport is the last report that another member has supplied for a server.
+// relayedReport is what other members have supplied for a server.
 type relayedReport struct {
-	member    *trackerpb.Member
-	report    *report
-	relayedAt time.Time
+	member *trackerpb.Member // may be a tombstone
+	report *report
+	// relayedAt is the arrival of report, or zero if no member has reached the server. answeredAt is that of any answer.
+	relayedAt, answeredAt time.Time
 }
 
 // runReportRelay asks the other members for the reports that the leader lacks, until ctx is cancelled.
@@ -63,12 +65,17 @@ func (t *Tracker) newRelayRequest() *trackerpb.RelayRequest {
 	now := time.Now()
 	maps.DeleteFunc(t.controller.relayedReports, func(name string, relayed *relayedReport) bool {
 		_, isMember := t.replica.FindMember(name)
-		return !isLeader || !isMember && now.Sub(relayed.relayedAt) > rollout.LossTimeout
+		return !isLeader || !isMember && now.Sub(relayed.answeredAt) > rollout.LossTimeout || t.nodes[name] != nil && t.nodes[name].isReachable(now)
 	})
 	if !isLeader || t.handshakes.HasBacklog(now) { // the missing servers are then mostly in its own queue
 		return nil
 	}
-	request := &trackerpb.RelayRequest{MembershipDigest: t.replica.GetDigest(), NameDigests: t.computeNameDigests(1 + len(t.nodes)/namesPerBucket)}
+	request := &trackerpb.RelayRequest{MembershipDigest: t.replica.GetDigest(), NameDigests: t.computeNameDigests(1 + len(t.nodes)/namesPerBucket), AcceptsUnreachable: true}
+	for name, relayed := range t.controller.relayedReports {
+		if _, isMember := t.replica.FindMember(name); !isMember && !relayed.member.GetIsRemoved() {
+			request.NodeNames = append(request.NodeNames, name)
+		}
+	}
 	for _, entry := range t.listEntries() {
 		if !entry.GetIsRemoved() && !t.getOrCreateNode(entry.GetName()).isReachable(now) {
 			request.NodeNames = append(request.NodeNames, entry.GetName())
@@ -78,7 +85,7 @@ func (t *Tracker) newRelayRequest() *trackerpb.RelayRequest {
 	return request
 }
 
-// listRelayedReports answers with the requested servers that this tracker reaches, and with those that the leader may not know.
+// listRelayedReports answers with the requested servers and with those that the leader may not know.
 func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.RelayRequest) (*trackerpb.Snapshot, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -89,11 +96,15 @@ func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.Relay
 		return request.GetMembershipDigest() == t.replica.GetDigest() || len(request.GetNameDigests()) > 0 && request.GetNameDigests()[bucketIndex] == digests[bucketIndex]
 	}
 	for _, entry := range t.listEntries() {
-		if _, isRequested := slices.BinarySearch(request.GetNodeNames(), entry.GetName()); !isRequested && isKnownToLeader(entry.GetName()) {
+		_, isRequested := slices.BinarySearch(request.GetNodeNames(), entry.GetName())
+		if entry.GetIsOrigin() || !isRequested && (entry.GetIsRemoved() || isKnownToLeader(entry.GetName())) {
 			continue
 		}
 		known := t.nodes[entry.GetName()]
-		if entry.GetIsRemoved() || entry.GetIsOrigin() || known == nil || !known.isReachable(now) {
+		if entry.GetIsRemoved() || known == nil || !known.isReachable(now) {
+			if request.GetAcceptsUnreachable() && request.GetMembershipDigest() != t.replica.GetDigest() {
+				response.Nodes = append(response.Nodes, &trackerpb.NodeStatus{Member: entry})
+			}
 			continue
 		}
 		status := &trackerpb.NodeStatus{
@@ -118,11 +129,15 @@ func (t *Tracker) storeRelayedReports(statuses []*trackerpb.NodeStatus) {
 			delete(t.controller.relayedReports, name)
 			continue
 		}
-		relayed := &report{instanceID: status.GetInstanceId(), details: status.GetDetails(), receivedAt: now.Add(-time.Duration(status.GetSilentMilliseconds()) * time.Millisecond)}
-		if previous := t.controller.relayedReports[name]; previous != nil {
-			relayed.activations = previous.report.activations
+		stored := cmp.Or(t.controller.relayedReports[name], &relayedReport{report: &report{}})
+		if t.controller.relayedReports[name], stored.answeredAt = stored, now; isLaterEntry(status.GetMember(), stored.member) {
+			stored.member = status.GetMember()
 		}
-		relayed.activations = decodeActivations(relayed.details, relayed.activations, relayed.receivedAt)
+		if status.GetDetails() == nil {
+			continue
+		}
+		relayed := &report{instanceID: status.GetInstanceId(), details: status.GetDetails(), receivedAt: now.Add(-time.Duration(status.GetSilentMilliseconds()) * time.Millisecond)}
+		relayed.activations = decodeActivations(relayed.details, stored.report.activations, relayed.receivedAt)
 		for index, milliseconds := range status.GetHealthyMilliseconds() {
 			if index < len(relayed.activations) && relayed.activations[index].IsHealthy() {
 				relayed.activations[index].healthySince = relayed.receivedAt.Add(-time.Duration(milliseconds) * time.Millisecond)
@@ -131,7 +146,7 @@ func (t *Tracker) storeRelayedReports(statuses []*trackerpb.NodeStatus) {
 		if t.reserveReport(relayed, reportHolder{name: name}, reportSize{}.withParts(nil, relayed.details, nil)) != nil {
 			continue
 		}
-		t.controller.relayedReports[name] = &relayedReport{member: status.GetMember(), report: relayed, relayedAt: now}
+		stored.report, stored.relayedAt = relayed, now
 		t.controller.passRequests.Notify()
 	}
 }

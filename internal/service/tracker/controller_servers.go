@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -84,32 +85,19 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 	}
 	t.controller.servers = servers
 	listeningTime := min(now.Sub(leaderSince), t.measureListeningTime(now))
-	addServer := func(member *trackerpb.Member, status *report, isReachable bool) {
-		relayed := t.controller.relayedReports[member.GetName()]
-		if !isReachable && relayed != nil && relayed.report.receivedAt.After(status.receivedAt) {
-			member, status, isReachable = relayed.member, relayed.report, now.Sub(relayed.relayedAt) < relayTimeout
-		}
-		isReachable = t.controller.reportOrder.acceptReport(member.GetName(), status, isReachable, now)
+	for _, listed := range t.listKnownServers(now, listeningTime) {
+		member, status := listed.member, listed.status
+		isReachable := t.controller.reportOrder.acceptReport(member.GetName(), status, listed.isReachable, now)
+		hasLeft := listed.removalCause == membership.RemovalDeparted && !isReachable
 		server := rollout.Server{
 			Member: member.ToTopologyMember(), HasReport: status.details != nil, IsReachable: isReachable,
-			HasDeparted: member.GetHasDeparted() && !isReachable, IsEphemeral: member.IsEphemeral(),
+			HasDeparted: member.GetHasDeparted() && !isReachable || hasLeft, HasLeft: hasLeft, JoinPosition: listed.joinPosition,
 			SilentTime: min(t.measureSilence(status, now), listeningTime),
 		}
 		for _, activation := range t.listActivations(member, status) {
 			server.Report, server.HealthyTime, server.RequestTime = activation.Report, status.measureHealthyTime(activation), activation.measureRequestTime(now)
 			server.Report.IsHookRunning = activation.IsHookRunning || activation.PredatesController && t.holdsLegacyClaim(server.Name, activation, now)
 			servers[activation.name] = append(servers[activation.name], t.applyFirstVersionHook(server, status, now))
-		}
-	}
-	for _, entry := range t.listEntries() {
-		if !entry.GetIsRemoved() && !entry.GetIsOrigin() {
-			known := t.getOrCreateNode(entry.GetName())
-			addServer(entry, known.lastReport, known.isReachable(now))
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(t.controller.relayedReports)) {
-		if _, isMember := t.replica.FindMember(name); !isMember {
-			addServer(t.controller.relayedReports[name].member, &report{}, false)
 		}
 	}
 	t.controller.reportOrder.removeUnlisted(now)

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/consensus"
@@ -28,17 +29,24 @@ func (t *Tracker) recordDeparture(current *session) {
 }
 
 // expireNodes removes the ephemeral nodes that have been silent for their expiry time, and reports
-// whether others are silent. Silence counts only while this process runs. It requires t.mutex.
+// whether others are silent. Silence counts only while this process runs, and since canExpireNodes holds. It requires t.mutex.
 func (t *Tracker) expireNodes(now time.Time) (hasPendingExpiry bool) {
-	if t.isInMinority() { // the silent nodes may report to the other members
+	if !canExpireNodes(t.group.GetView().Members) || t.isInMinority() {
+		t.controller.expiringSince = time.Time{}
 		return false
 	}
-	uptime := t.measureListeningTime(now)
+	if t.controller.expiringSince.IsZero() {
+		t.controller.expiringSince = now
+	}
+	uptime := min(t.measureListeningTime(now), now.Sub(t.controller.expiringSince))
 	for entry, known := range t.iterateMembers() {
 		if !entry.IsEphemeral() || known.isConnected(now) {
 			continue
 		}
 		silence := min(t.measureSilence(known.lastReport, now), now.Sub(known.createdAt), uptime)
+		if relayed := t.controller.relayedReports[entry.GetName()]; relayed != nil {
+			silence = min(silence, now.Sub(relayed.relayedAt))
+		}
 		if silence < entry.GetExpireAfter() {
 			hasPendingExpiry = true
 			continue
@@ -48,6 +56,13 @@ func (t *Tracker) expireNodes(now time.Time) (hasPendingExpiry bool) {
 		known.createdAt = now // another tracker may add it again
 	}
 	return hasPendingExpiry
+}
+
+// canExpireNodes is false for a follower and a former member. The silent nodes may report to other members, of which only the leader learns.
+func canExpireNodes(members []consensus.Member) bool {
+	isMember := slices.ContainsFunc(members, func(member consensus.Member) bool { return member.IsSelf })
+	isFollower := slices.ContainsFunc(members, func(member consensus.Member) bool { return member.Role == consensus.RoleLeader && !member.IsSelf })
+	return len(members) == 0 || isMember && !isFollower
 }
 
 // isInMinority reports whether the tracker has a group, and reaches no majority of it.

@@ -1,0 +1,23 @@
+package rollout
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+)
+
+func TestImportedFailureEndsOnlyByASuccess(t *testing.T) {
+	fleet, servers := newLargeFleet()
+	for expected, report := range map[int]Report{
+		0: {RunningName: "v2", RunningPosition: fleet.Position, IsLoaded: true},
+		1: {RunningName: "fix", RunningPosition: record.Position{Generation: 1, Sequence: 9}, IsLoaded: true},
+	} {
+		state := State{}.ImportRollout(fleet, "llm", fleet.Position, false, map[topology.Member]bool{servers[0].Member: true})
+		servers[0].Report = report
+		state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[:2]}})
+		require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), expected)
+	}
+}

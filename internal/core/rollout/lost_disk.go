@@ -1,0 +1,47 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+
+	"rackswarm/internal/format/record"
+)
+
+// hasReturnedWithEarlierDisk reports whether server has lost the disk with its activation, and so its own record of a crash.
+func hasReturnedWithEarlierDisk(rollout *Rollout, server *Server, entry Entry) bool {
+	if !server.IsReachable || !entry.isMonitored() {
+		return false
+	}
+	// Without a silence, a lower position may be that of a delayed report.
+	hasSwitched := entry.Phase == PhaseObserved || entry.HasSwitched
+	return entry.HadRelease && server.Report.RunningName == "" ||
+		hasSwitched && entry.IsSilent() && server.Report.RunningPosition.Compare(rollout.Position) < 0
+}
+
+// mayHaveLostFailure reports whether both server and the trackers may have lost the evidence of a failure in rollout.
+func (p *pass) mayHaveLostFailure(rollout *Rollout, server *Server, previous Entry) bool {
+	isEmpty := server.Report.RunningName == "" && server.Report.FailedPosition == record.Position{}
+	return previous.HasLostDisk || rollout.LacksHistory && isEmpty && (p.input.IsNewCluster || previous.Phase == PhaseUnknown)
+}
+
+// dropLostDisks deletes the entries with HasLostDisk once a halt would protect no other server from the release.
+func (p *pass) dropLostDisks(rollout *Rollout) {
+	if !rollout.LacksHistory {
+		return
+	}
+	isProtected := func(server *Server) bool {
+		report := server.Report
+		switch {
+		case rollout.Entries[server.Name].HasLostDisk, p.fleet.IsCordoned(server.Name):
+			return false
+		case !server.HasReport:
+			return !server.isAbsent()
+		default:
+			return report.RunningName != "" && report.RunningPosition.Compare(rollout.Position) < 0 && report.FailedPosition.Compare(rollout.Position) < 0 &&
+				(report.HasHooks() || findPlan(p.channel, rollout.Position) != nil)
+		}
+	}
+	if !slices.ContainsFunc(p.servers, isProtected) {
+		maps.DeleteFunc(rollout.Entries, func(_ string, entry Entry) bool { return entry.HasLostDisk })
+	}
+}

@@ -1,0 +1,31 @@
+package rollout
+
+import "rackswarm/internal/core/membership"
+
+// applyRemoval returns the entry of a server that Input.Servers lacks. Its failure stays. Unless an operator
+// or a clean exit has removed it, it may still run, so it counts like any other unreachable server.
+func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entry {
+	cause := membership.RemovalUnknown
+	if p.input.FindRemovalCause != nil {
+		cause = p.input.FindRemovalCause(nodeName)
+	}
+	mayRun := cause == membership.RemovalUnknown || cause == membership.RemovalExpired
+	hasLeftCleanly := entry.Presence == PresenceDeparted || cause == membership.RemovalDeparted && entry.Phase == PhaseObserved
+	switch {
+	case cause == membership.RemovalUnknown && p.input.ListeningTime < SilenceTimeout: // A new leader may lack the name.
+		p.lacksServers = p.lacksServers || entry.isMonitored() && !entry.IsExempt && entry.Presence == PresenceReporting
+	case entry.IsExempt:
+		return Entry{}
+	case entry.Cause != "":
+		entry.Phase, entry.Presence, entry.IsRetry = PhaseFailed, PresenceReporting, false
+	case entry.isMonitored() && !hasLeftCleanly:
+		if entry.Presence = max(entry.Presence, PresenceSilent); cause == membership.RemovalRequested || p.input.ListeningTime >= LossTimeout {
+			entry.Presence = PresenceLost
+		}
+	case entry.Phase == PhaseUnknown && (entry.IsCanary || mayRun):
+	case entry.Phase == PhaseAbsent && mayRun && p.isInRunningPlan(p.channel, rollout.Position):
+	default:
+		return Entry{}
+	}
+	return entry
+}

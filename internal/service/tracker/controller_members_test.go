@@ -1,0 +1,95 @@
+package tracker
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+)
+
+// relayFrom stores the answer of follower to a request for names.
+func (f *fixture) relayFrom(follower *fixture, names ...string) {
+	request := &trackerpb.RelayRequest{NodeNames: names, MembershipDigest: f.replica.GetDigest(), AcceptsUnreachable: true}
+	response, err := follower.listRelayedReports(f.t.Context(), request)
+	require.NoError(f.t, err)
+	f.storeRelayedReports(response.GetNodes())
+}
+
+func TestCleanExitBehindAFollowerIsNoSilence(t *testing.T) {
+	for _, expireAfter := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			leader, follower := newFixture(t), newFixture(t)
+			server := newFakeNode("server", "192.0.2.3:1")
+			server.expireAfter = expireAfter
+			follower.connect(server)
+			follower.advance(minCatchUpTime)
+			leader.relayFrom(follower)
+			require.True(t, leader.getOnlyControlledServer(leader.startedAt).IsReachable)
+			follower.depart(server)
+			leader.relayFrom(follower, server.member.Name)
+			leader.advance(relayTimeout)
+			actual := leader.getOnlyControlledServer(leader.startedAt)
+			require.True(t, actual.HasDeparted)
+			require.Equal(t, expireAfter > 0, actual.HasLeft)
+		})
+	}
+}
+
+func TestNewLeaderLearnsOfTheServersThatNoMemberReaches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader, follower := newFixture(t), newFixture(t)
+		follower.disconnect(follower.startFleet(1)[0])
+		leader.relayFrom(follower)
+		require.False(t, leader.getOnlyControlledServer(leader.startedAt).IsReachable)
+	})
+}
+
+func TestExpiryDoesNotShortenTheSilenceOfAServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, server := newFixture(t), newEphemeralNode("pod")
+		server.expireAfter = time.Second
+		f.connect(server)
+		f.advance(minCatchUpTime)
+		f.getOnlyControlledServer(f.startedAt)
+		require.NoError(t, f.replica.RemoveWithCause("pod", membership.RemovalExpired))
+		require.True(t, f.getOnlyControlledServer(f.startedAt).IsReachable, "another tracker has expired a server that reports to this one")
+		f.advance(time.Second)
+		f.disconnect(server)
+		f.advance(rollout.LossTimeout / 2)
+		require.Equal(t, membership.RemovalExpired, f.findRemovalCause("pod"))
+		require.Equal(t, rollout.LossTimeout/2, f.getOnlyControlledServer(f.startedAt).SilentTime)
+		f.advance(rollout.LossTimeout / 2)
+		require.Empty(t, f.listControlledServers(f.startedAt)[record.DefaultChannel])
+	})
+}
+
+func TestLeaderExpiresNoServerThatAFollowerReaches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader, follower := newFixture(t), newFixture(t)
+		lost := newEphemeralNode("pod")
+		leader.connect(lost)
+		leader.advance(minCatchUpTime)
+		leader.disconnect(lost)
+		follower.connect(newEphemeralNode("pod"))
+		for range 4 {
+			follower.advance(reconcileInterval)
+			leader.relayFrom(follower, "pod")
+			leader.advance(lost.expireAfter / 2)
+		}
+		require.False(t, leader.replica.IsRemoved("pod"))
+	})
+}
+
+func TestFollowerAndFormerMemberExpireNoNode(t *testing.T) {
+	leader, follower := consensus.Member{Role: consensus.RoleLeader}, consensus.Member{Role: consensus.RoleFollower}
+	require.True(t, canExpireNodes([]consensus.Member{{Role: consensus.RoleLeader, IsSelf: true}, follower}))
+	require.False(t, canExpireNodes([]consensus.Member{{Role: consensus.RoleWaiting, IsSelf: true}, leader}))
+	require.False(t, canExpireNodes([]consensus.Member{follower, follower}))
+}

@@ -1,0 +1,56 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+)
+
+func TestCrashInAHookOutlastsTheDisk(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, rebootTime} {
+		w := newWorld(t, 1, nil, 1, 1)
+		w.defects["v2"] = defect{kind: defectKillsHost}
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newRackPlan()))
+		w.waitUntil("the crash", func() bool { return w.servers[0].isDown })
+		clear(w.defects)
+		w.runFor(outage)
+		w.servers[0].restartWithEmptyDisk()
+		require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"), "outage of %s", outage)
+	}
+}
+
+func TestHaltOutlastsTheDisksOfTheTrackersAndTheFailedServers(t *testing.T) {
+	for _, hasPlan := range []bool{false, true} {
+		w := newWorld(t, 1, nil, 4)
+		w.defects["v2"] = defect{kind: defectFailsHook}
+		command := map[bool]func(*edit){false: w.publishRelease("v2"), true: w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Server: "r0-0"}}}, BakeDuration: time.Second})}[hasPlan]
+		w.requireCommit(record.ActionPublish, command)
+		w.runFor(time.Minute)
+		failedNames := w.listFailedNames("v2")
+		clear(w.defects)
+		w.forgetAttempts()
+		w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+		for _, name := range failedNames {
+			w.findServer(name).restartWithEmptyDisk()
+		}
+		w.runFor(quiescenceTime)
+		require.Empty(t, w.listAttemptedNames("v2"), "plan: %t", hasPlan)
+		w.requireCommit(record.ActionClearHalt, w.clearHalt)
+		w.requireSuccess("v2")
+	}
+}
+
+func TestEmptiedServersOfAFinishedRolloutNeedNoCommand(t *testing.T) {
+	w := newWorld(t, 1, nil, 4)
+	w.publishAndSettle("v2", defect{})
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	for _, each := range w.servers[1:] {
+		each.restartWithEmptyDisk()
+		each.servedName = ""
+	}
+	w.requireSuccess("v2")
+}
