@@ -100,6 +100,20 @@ tests:
             exp_annotations:
               summary: A server cannot download or switch. rackswarm status names it.
 
+  - name: the rollback of a plan alerts although the previous plan has rolled back too
+    interval: 1m
+    input_series:
+      - {series: rackswarm_fleet_plan_rolled_back, values: 1x120 0x10 1x100}
+    alert_rule_test:
+      - eval_time: 135m
+        alertname: RackswarmPlanRolledBack
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A deployment has failed and rolled back within the last hour. rackswarm releases names it.
+      - eval_time: 200m
+        alertname: RackswarmPlanRolledBack
+
   - name: dead services alert, and the rollback of a plan does for an hour
     interval: 1m
     input_series:
