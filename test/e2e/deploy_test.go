@@ -88,6 +88,19 @@ func TestNoRepeatedCommandWidensAPlan(t *testing.T) {
 	fleet.RequireActive(source)
 }
 
+func TestSkippedStepsKeepALaterStagedRelease(t *testing.T) {
+	t.Parallel()
+	fleet := startRack(t, 3) // without hooks
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	fleet.deployRelease("succeeded", "v2", WriteRelease(t, 2, smallSize), "--step", "server=agent-2", "--bake", "1h", "--wait=false")
+	fleet.MustRun("publish", WriteRelease(t, 3, smallSize), "--name", "v3", "--stage")
+	fleet.MustRun("activate", "v3", "--server", "agent-3", "--wait")
+	require.Contains(t, fleet.MustRun("activate", "v2", "--skip-steps").Stderr, `release "v3" stays staged`)
+	fleet.deployRelease("succeeded", "v2")
+	require.Equal(t, []string{"v2", "v2", "v3"}, fleet.listActiveReleases())
+	fleet.requireWaitOutcome("succeeded", "activate", "v3")
+}
+
 func TestPlanRollsBackWithoutItsCommand(t *testing.T) {
 	t.Parallel()
 	degraded := newGateFile(t)
@@ -163,10 +176,12 @@ func TestDeadServicesAreNeitherDoneNorARollbackTarget(t *testing.T) {
 	fleet.publishRelease("v3", "--stage", "--wait")
 	require.Equal(t, "v1", fleet.getRollbackTarget("v3"))
 
-	wait := fleet.StartCommand("activate", "v2", "--wait")
-	wait.WaitForStderr("health check failed")
+	fleet.Run("activate", "v2", "--wait").RequireFailure(t, 1, "the health check fails on agent-1")
+	require.Equal(t, "activation_failed", fleet.listOutcomes()["v2"])
 	require.NoError(t, os.Remove(string(dead)))
-	wait.Wait().RequireSuccess(t)
+	fleet.WaitUntilServers("has recovered", func(server ServerStatus) bool { return server.State != "failed" })
+	fleet.MustRun("activate", "v2", "--wait")
+	require.Equal(t, "succeeded", fleet.listOutcomes()["v2"])
 	require.Equal(t, "v2", fleet.getRollbackTarget("v3"))
 }
 

@@ -100,13 +100,15 @@ func selectOutcome(ctx context.Context, err error) outcome {
 	switch exitCode := selectExitCode(ctx, err); {
 	case exitCode == exitSuccess:
 		return outcomeSucceeded
+	case exitCode == exitIncomplete:
+		return outcomeTimedOut
+	case exitCode == exitInterrupted:
+		return outcomeUnknown
 	case errors.Is(err, operator.ErrSuperseded):
 		return outcomeSuperseded
 	case errors.Is(err, operator.ErrActivationFailed):
 		return outcomeActivationFailed
-	case exitCode == exitIncomplete:
-		return outcomeTimedOut
-	case exitCode == exitInterrupted, errors.Is(err, operator.ErrOutcomeUnknown):
+	case errors.Is(err, operator.ErrOutcomeUnknown):
 		return outcomeUnknown
 	default:
 		return outcomeFailed

@@ -39,6 +39,8 @@ func TestSelectOutcome(t *testing.T) {
 	cancel()
 	require.Equal(t, outcomeUnknown, selectOutcome(interrupted, context.Canceled))
 	require.Equal(t, outcomeSucceeded, selectOutcome(interrupted, nil))
+	require.Equal(t, outcomeUnknown, selectOutcome(interrupted, operator.ErrActivationFailed))
+	require.Equal(t, outcomeTimedOut, selectOutcome(t.Context(), exitError{operator.ErrActivationFailed, exitIncomplete}))
 }
 
 func TestResultsMergeIntoOneDocument(t *testing.T) {

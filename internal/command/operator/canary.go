@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,13 +15,19 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-// staleSnapshotDelay separates the attempts of readCurrentSnapshot.
-const staleSnapshotDelay = 200 * time.Millisecond
+const (
+	// staleSnapshotDelay separates the attempts of readCurrentSnapshot.
+	staleSnapshotDelay = 200 * time.Millisecond
+	// canaryConfirmationTimeout bounds confirmCanaries, and leaves a third of commandTimeout to the commit.
+	canaryConfirmationTimeout = commandTimeout * 2 / 3
+)
 
 // rolloutCache keeps an observation of a channel's rollouts across the attempts of one command. With a silent
 // tracker, a command that observed them again after each conflict would lose every race against other commands.
 type rolloutCache struct {
 	snapshot *fleetstatus.Snapshot
+	// confirmed is the result of confirmCanaries for snapshot, or nil.
+	confirmed *fleetstatus.Snapshot
 
 	activePosition, selectedPosition record.Position // the latter is that of the staged release
 }
@@ -68,6 +75,7 @@ func (o *Operator) checkPromotion(ctx context.Context, previous record.State, ne
 		return nil
 	}
 	if cache.selectRollouts(previous.GetChannel(o.channel)) || cache.snapshot == nil {
+		cache.confirmed = nil
 		getSnapshot := func(ctx context.Context) (*fleetstatus.Snapshot, error) {
 			return o.trackers.GetSufficientSnapshot(ctx, func(snapshot *fleetstatus.Snapshot) bool { return reachesEveryCanary(snapshot, o.channel) })
 		}
@@ -76,7 +84,46 @@ func (o *Operator) checkPromotion(ctx context.Context, previous record.State, ne
 		}
 	}
 	// The trackers' snapshot may precede the record that this command changes.
-	return checkFailures(cache.snapshot.WithState(previous), o.channel, release)
+	if err := checkFailures(cache.snapshot.WithState(previous), o.channel, release); err != nil {
+		return err
+	}
+	if cache.confirmed == nil {
+		if cache.confirmed, err = confirmCanaries(ctx, o.trackers, cache.snapshot.WithState(previous), o.channel); err != nil {
+			return fmt.Errorf("%w: cannot check the canaries of release %q: %w", ErrUnchanged, release.Name, err)
+		}
+	}
+	return checkFailures(cache.confirmed.WithState(previous), o.channel, release)
+}
+
+// confirmCanaries returns a snapshot in which each uncordoned canary that known reaches has reported since the call, or is
+// unreachable. A tracker that was just cut off has yet to notice that, and lacks the failures since then.
+func confirmCanaries(ctx context.Context, trackers snapshotWatcher, known *fleetstatus.Snapshot, channelName string) (*fleetstatus.Snapshot, error) {
+	channel, isAwaited := known.State.GetChannel(channelName), map[string]bool{}
+	for _, server := range known.ListServers(channelName) {
+		if server.IsReachable && channel.Staged != nil && channel.SelectRelease(server.Member) == channel.Staged && !known.State.IsCordoned(server.Name) {
+			isAwaited[server.Name] = true
+		}
+	}
+	if len(isAwaited) == 0 {
+		return known, nil
+	}
+	watchCtx, cancel := context.WithTimeout(ctx, canaryConfirmationTimeout)
+	defer cancel()
+	unconfirmedNames := slices.Sorted(maps.Keys(isAwaited))
+	err := trackers.WatchSnapshots(watchCtx, trackerclient.WatchOptions{}, func(snapshot *fleetstatus.Snapshot) (bool, error) {
+		known, unconfirmedNames = snapshot, nil
+		for _, server := range snapshot.ListServers(channelName) {
+			if isAwaited[server.Name] && server.IsReachable && !server.IsConfirmed && !server.IsDuplicate {
+				unconfirmedNames = append(unconfirmedNames, server.Name)
+			}
+		}
+		return len(unconfirmedNames) == 0 && snapshot.HasLeader(), nil
+	})
+	if err != nil && ctx.Err() == nil && watchCtx.Err() != nil {
+		return nil, fmt.Errorf("no current tracker has a new report of %s after %s; repeat the command",
+			cmp.Or(fleetstatus.EscapeText(fleetstatus.JoinNames(unconfirmedNames, statusNameCount)), "the canaries"), canaryConfirmationTimeout)
+	}
+	return known, err
 }
 
 // checkFailures refuses to activate release on more servers while any failure stands against

@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +93,17 @@ func TestFallbackIsTheNewestReleaseKnownToBeGood(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, test.expected, preview.FallbackRelease, name)
 	}
+}
+
+func TestPromotionNeedsANewReportOfEachCanary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		channel := record.Channel{Active: earlier, Staged: awaited, Canaries: []record.Selector{{Server: "canary"}}}
+		stale := fixture.NewSnapshot(channel, fixture.NewServer("canary", fixture.WithActive(awaited, fleetstatus.HookRunning), fixture.WithConfirmation(false)))
+		current := fixture.NewSnapshot(channel, fixture.NewServer("canary", fixture.WithActive(awaited, fleetstatus.HookFailed)))
+		confirmed, err := confirmCanaries(t.Context(), snapshotSequence{stale, current}, stale, record.DefaultChannel)
+		require.NoError(t, err)
+		require.ErrorIs(t, checkFailures(confirmed, record.DefaultChannel, awaited), ErrActivationFailed)
+		_, err = confirmCanaries(t.Context(), snapshotSequence{stale}, stale, record.DefaultChannel)
+		require.ErrorContains(t, err, "no current tracker has a new report of canary")
+	})
 }

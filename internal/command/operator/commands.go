@@ -59,8 +59,9 @@ type ActivateRequest struct {
 func (o *Operator) Activate(ctx context.Context, request ActivateRequest) (*Rollout, error) {
 	checkSelectors := sync.OnceValue(func() error { return o.checkSelectors(ctx, request.Selectors) })
 	var runningPlan *fleetstatus.Plan
+	var keptName string // of a staged release that outlasts the skipped steps
 	newest, err := o.changeRollout(ctx, func(channel *channelEdit) (err error) {
-		runningPlan = nil
+		runningPlan, keptName = nil, ""
 		if err := cmp.Or(checkSelectors(), channel.activateStaged(request.Name, request.Selectors, request.SkipsRehash)); err != nil || !isNamed(channel.Active, request.Name) {
 			return err
 		}
@@ -69,6 +70,10 @@ func (o *Operator) Activate(ctx context.Context, request ActivateRequest) (*Roll
 			return fmt.Errorf("%w: %w", ErrUnchanged, err)
 		case runningPlan != nil && len(request.Selectors) > 0:
 			return fmt.Errorf("cannot activate release %q on selected servers: its plan selects them, and is at %s", request.Name, fleetstatus.EscapeText(runningPlan.DescribeStep()))
+		case runningPlan != nil && request.SkipsSteps && channel.Staged != nil:
+			// A new position would discard the staged release, and take its canaries back.
+			channel.Plan, runningPlan, keptName = new(*channel.Plan), nil, channel.Staged.Name
+			channel.Plan.Steps, channel.Plan.BakeDuration = nil, 0
 		case runningPlan != nil && request.SkipsSteps:
 			release := *channel.Active
 			release.SelectedPosition, release.SkipsRehash, runningPlan = channel.next.Position, request.SkipsRehash, nil
@@ -78,6 +83,9 @@ func (o *Operator) Activate(ctx context.Context, request ActivateRequest) (*Roll
 	})
 	if err != nil {
 		return nil, err
+	}
+	if keptName != "" {
+		o.progress.warnf("release %q stays staged, so the plan of release %q loses its steps and bakes, but keeps its --max-failures and --on-failure", keptName, request.Name)
 	}
 	if runningPlan != nil {
 		o.progress.warnf("release %q stays under its plan, at %s; --skip-steps ends that", request.Name, runningPlan.DescribeStep())

@@ -42,18 +42,20 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	return checkRepetition(status, past, previous.GetChannel(o.channel), channel.Active)
 }
 
-// checkRepetition refuses a rollback to the active release of channel while that is halted or has an unfinished plan, since its new position would have
+// checkRepetition refuses a rollback to the active release of channel while that is halted, may be so, or has an unfinished plan, since its new position would have
 // neither failures nor steps. It accepts one to a good release that withdraws a staged release or a publication, as the recall of a canary does.
 func checkRepetition(status *fleetstatus.Rollout, past record.PastRollout, channel record.Channel, successor *record.Release) error {
 	switch isRecall := past.IsGood && (channel.Staged != nil || len(channel.Publications) > 0); {
 	case !successor.IsRollback, !isSameRelease(channel.Active, successor), isRecall:
 		return nil
-	case status.IsHalted():
+	case status.HasHalt():
 		return fmt.Errorf("cannot roll back to release %q: it is already active, and its activation has halted; "+
 			"roll back to another release, publish a fix, or run retry-hook, cordon or clear-halt", successor.Name)
 	case status.Plan != nil:
 		return fmt.Errorf("cannot roll back to release %q: its plan is at %s; roll back to another release, or run activate --skip-steps",
 			successor.Name, fleetstatus.EscapeText(status.Plan.DescribeStep()))
+	case !past.IsGood && status.IsControlled() && !status.HasControllerState():
+		return fmt.Errorf("cannot roll back to release %q: it is already active, and the trackers have yet to learn whether its activation has halted; repeat the command", successor.Name)
 	default:
 		return nil
 	}

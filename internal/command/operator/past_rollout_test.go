@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -68,4 +69,18 @@ func TestResolvedUnknownOutcomeOutlastsTheReportsOfTheServers(t *testing.T) {
 		require.Equal(t, expected, channel.PastRollouts[1])
 		cache.snapshot.Nodes[0].Report.Channels[0].SurvivedPosition = earlier.Position
 	}
+}
+
+func TestRollbackToTheActiveReleaseIsRefusedWhileThatMayHaveHalted(t *testing.T) {
+	channel, repeated := record.Channel{Active: awaited}, *awaited
+	repeated.IsRollback, repeated.Position = true, later.Position
+	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("stopped", isAbsent), fixture.NewServer("waiting", fixture.WithGrantRequest(awaited)))
+	checkRollback := func() error {
+		return checkRepetition(snapshot.DescribeRollout(record.DefaultChannel, awaited), record.PastRollout{}, channel, &repeated)
+	}
+	require.ErrorContains(t, checkRollback(), "have yet to learn")
+	state := fixture.EditRollout(snapshot, awaited)
+	require.NoError(t, checkRollback())
+	state.Halt, state.Entries["stopped"] = controller.HaltSuspended, controller.Entry{Phase: controller.PhaseUnknown}
+	require.ErrorContains(t, checkRollback(), "has halted")
 }

@@ -30,6 +30,8 @@ type Rollout struct {
 	hasRun map[string]bool
 	// awaitsCanaries is set if Release is active, and a canary is done only once it runs the staged release.
 	awaitsCanaries bool
+	// excusesUnmatched is set if a server whose labels select no variant of Release counts as unavailable.
+	excusesUnmatched bool
 }
 
 // newRollout requires that the release called name is active or staged in channel.
@@ -89,6 +91,8 @@ type rolloutProgress struct {
 	serverCount int
 	// excusableCount counts the unfinished servers that an UnavailableLimit covers, or will once they are absent.
 	excusableCount int
+	// omitted are the unreachable ephemeral servers, unless they are in servers; see measureProgress.
+	omitted []*fleetstatus.NodeStatus
 }
 
 // measureProgress returns nil if snapshot precedes the rollout's record, and
@@ -125,7 +129,11 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 		}
 		phase := r.confirmPhase(server, snapshot.IsAbsent(server.Source))
 		if server.Source.IsEphemeral && phase == fleetstatus.PhaseUnavailable && !server.Source.IsReachable {
+			progress.omitted = append(progress.omitted, server.Source)
 			continue
+		}
+		if r.excusesUnmatched && phase == phasePending && server.Source.ResolveVariant(release).IsUnresolved() {
+			phase = fleetstatus.PhaseUnavailable
 		}
 		if progress.servers[phase] = append(progress.servers[phase], server.Source); phase != fleetstatus.PhaseCordoned {
 			progress.serverCount++
@@ -133,6 +141,11 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 		if phase == fleetstatus.PhaseUnavailable || phase == phasePending && !server.Source.IsReachable && !server.HasFailed && !server.IsUnreachableUnderObservation {
 			progress.excusableCount++
 		}
+	}
+	// Like the controller, a wait does not take the silence of most servers for a scale-in.
+	if count := len(progress.omitted); count > 0 && (r.plan != nil || count > progress.serverCount) {
+		progress.servers[fleetstatus.PhaseUnavailable] = append(progress.servers[fleetstatus.PhaseUnavailable], progress.omitted...)
+		progress.serverCount, progress.excusableCount, progress.omitted = progress.serverCount+count, progress.excusableCount+count, nil
 	}
 	return progress, nil
 }
@@ -230,8 +243,9 @@ func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bo
 	failed, halted, unavailable := p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseHalted], p.servers[fleetstatus.PhaseUnavailable]
 	skipped, lost := p.servers[fleetstatus.PhaseSkipped], p.servers[fleetstatus.PhaseLost]
 	cleared := slices.DeleteFunc(slices.Clone(unavailable), func(server *fleetstatus.NodeStatus) bool { return !server.IsReachable })
+	var unhealthy []*fleetstatus.NodeStatus
 	if p.status.HasSucceeded() || p.release.IsRollback { // Otherwise the controller is about to record a failure.
-		unavailable = p.listServers(fleetstatus.PhaseUnavailable, fleetstatus.PhaseUnhealthy)
+		unhealthy, unavailable = p.servers[fleetstatus.PhaseUnhealthy], p.listServers(fleetstatus.PhaseUnavailable, fleetstatus.PhaseUnhealthy)
 	}
 	switch doneCount, maxCount := len(p.servers[phaseDone]), limit.computeCount(p.serverCount); {
 	case len(failed) > 0:
@@ -244,6 +258,9 @@ func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bo
 		return false, fmt.Errorf("%w: it halted before %s", ErrActivationFailed, p.describeServers(halted, statusNameCount))
 	case len(lost) > 0:
 		return false, fmt.Errorf("%w: the server went silent during its activation: %s", ErrActivationFailed, p.describeServers(lost, errorNameCount))
+	case len(unhealthy) > maxCount, len(unhealthy) > 0 && len(unavailable) == p.serverCount:
+		p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseUnhealthy] = unhealthy, nil
+		return false, fmt.Errorf("%w: the health check fails on %s", ErrActivationFailed, p.describeServers(unhealthy, errorNameCount))
 	case p.serverCount == 0 && len(p.servers[fleetstatus.PhaseCordoned]) > 0:
 		return false, errors.New("every selected server is cordoned")
 	case doneCount+len(unavailable)+len(skipped) < p.serverCount:
@@ -270,6 +287,6 @@ func (p *rolloutProgress) checkController() (isComplete bool, err error) {
 	running := p.status.ListServers(func(server *fleetstatus.Node) bool {
 		return server.Phase == fleetstatus.PhaseActive && server.IsSwitched && server.Source.IsReachable
 	})
-	canRecord := p.snapshot.HasLeader() && 2*len(running) >= p.serverCount && len(p.servers[fleetstatus.PhaseUnhealthy]) == 0
+	canRecord := p.snapshot.HasLeader() && 2*len(running) >= p.serverCount+len(p.omitted) && len(p.servers[fleetstatus.PhaseUnhealthy]) == 0
 	return p.status.HasSucceeded() || !p.status.IsControlled() || !canRecord, nil
 }

@@ -79,7 +79,9 @@ func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitR
 	stopStatus()
 	progress := w.progress.Load()
 	if err == nil {
-		w.warnOfSilentTrackers(progress.snapshot)
+		if w.warnOfSilentTrackers(progress.snapshot); len(progress.omitted) > 0 {
+			w.printer.warnf("the wait omits unreachable ephemeral servers: %s", progress.describeServers(progress.omitted, statusNameCount))
+		}
 		return progress.buildResult(), nil
 	}
 	if ctx.Err() != nil {
@@ -184,6 +186,8 @@ func (p *rolloutProgress) describePending(maxNameCount int) string {
 	switch plan := p.status.Plan; {
 	case plan != nil && plan.IsBaking && p.status.Condition.Kind == fleetstatus.ConditionActivating:
 		return fmt.Sprintf("%s to be healthy for %s", fleetstatus.EscapeText(plan.DescribeStep()), plan.GetBakeDuration())
+	case plan != nil && plan.LacksServers && p.status.Condition.Kind == fleetstatus.ConditionStalled && len(unfinished) == 0:
+		return "servers: " + fleetstatus.EscapeText(p.status.Condition.Detail)
 	case len(unfinished) == 0:
 		return "the trackers to record the success"
 	}

@@ -85,13 +85,20 @@ func waitForPlan(ctx context.Context, trackers snapshotWatcher, rollout *Rollout
 	result.RollbackRelease = snapshot.State.GetChannel(rollout.Channel).Active.Name
 	printer.printLinef("The plan has failed, and the trackers have started its rollback to release %s.", result.RollbackRelease)
 	wait = &rolloutWait{rollout: newRollout(snapshot.State, rollout.Channel, result.RollbackRelease, nil), limit: UnavailableLimit{percent: 100}, printer: printer}
+	wait.rollout.excusesUnmatched = true
 	rollbackResult, err := wait.run(ctx, trackers)
-	if result.IsRolledBack = err == nil; err != nil {
+	if result.IsRolledBack = err == nil; errors.Is(err, ErrSuperseded) { // Another rollback would withdraw the later release.
+		return result, fmt.Errorf("%s; the rollback has started, but the %w", failure.Error(), err)
+	} else if err != nil {
 		return result, fmt.Errorf("%w; the rollback has started, but the %s", failure, err.Error())
 	}
 	result.UnavailableServers, result.UnavailableCount = rollbackResult.UnavailableServers, rollbackResult.UnavailableCount
-	return result, fmt.Errorf("%w; rolled back to release %q on %d of %s; to deploy it again, first run publish --stage, and then clear-halt",
-		failure, result.RollbackRelease, rollbackResult.DoneCount, fleetstatus.FormatCount(rollbackResult.ServerCount, "server"))
+	var exceptions string
+	if progress := wait.progress.Load(); rollbackResult.UnfinishedCount > 0 {
+		exceptions = ", but not on " + progress.describeServers(progress.listUnfinished(), statusNameCount)
+	}
+	return result, fmt.Errorf("%w; rolled back to release %q on %d of %s%s; to deploy it again, first run publish --stage, and then clear-halt",
+		failure, result.RollbackRelease, rollbackResult.DoneCount, fleetstatus.FormatCount(rollbackResult.ServerCount, "server"), exceptions)
 }
 
 // addFailures lists the servers of failures as failed. A rollback may have begun before any snapshot showed them so.
@@ -114,6 +121,10 @@ func (w *rolloutWait) checkPlan(progress *rolloutProgress) (isComplete bool, err
 	if status.Outcome == fleetstatus.OutcomeFailed && len(status.ListBlockingFailures()) > 0 {
 		return false, fmt.Errorf("%w; the rollout has halted, and is not rolled back; run rollback, deploy a fix, or run retry-hook, cordon or clear-halt",
 			w.rollout.describeFailure(progress.snapshot))
+	}
+	if status.Plan != nil && status.Plan.LaterRelease != "" {
+		return false, fmt.Errorf("release %q was %w by release %q on most servers of %s, which therefore cannot finish; activate that release, or run rollback",
+			status.ReleaseName, ErrSuperseded, status.Plan.LaterRelease, fleetstatus.EscapeText(status.Plan.DescribeStep()))
 	}
 	if status.Plan != nil && status.Plan.DescribeProgress() != w.printedStep {
 		w.printedStep = status.Plan.DescribeProgress()

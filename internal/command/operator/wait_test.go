@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -39,7 +40,9 @@ func TestWaitFailsOnlyForFinalFailures(t *testing.T) {
 		}
 		snapshot := fixture.NewSnapshot(channel, fixture.NewServer("failed", test.server...), fixture.NewServer("waiting", fixture.WithGrantRequest(awaited)))
 		state := fixture.EditRollout(snapshot, awaited)
-		state.Entries["failed"], state.Halt = test.entry, test.halt
+		if state.Entries["failed"], state.Halt = test.entry, test.halt; test.isRetried {
+			snapshot.Controller.RecordPosition.Sequence-- // The controller suspends the halt once it has the retry.
+		}
 		isDone, err := checkWait(snapshot, UnavailableLimit{percent: 100})
 		require.False(t, isDone, name)
 		require.ErrorIs(t, err, test.expectedError, name)
@@ -81,7 +84,7 @@ func TestUnhealthyServerIsNotDone(t *testing.T) {
 		fixture.EditRollout(snapshot, awaited).Result = controller.ResultSucceeded
 		for maxCount, expectedIsDone := range expected {
 			isDone, err := checkWait(snapshot, UnavailableLimit{count: maxCount})
-			require.NoError(t, err)
+			require.Equal(t, health == controller.HealthUnhealthy && maxCount == 0, errors.Is(err, ErrActivationFailed), err)
 			require.Equal(t, expectedIsDone, isDone, "%s with --max-unavailable %d", health, maxCount)
 		}
 	}
@@ -115,4 +118,14 @@ func TestWaitNamesTheHookOfAServerWhoseLastReportWasLost(t *testing.T) {
 	isComplete, _ := progress.checkCompletion(UnavailableLimit{count: 1})
 	require.False(t, isComplete)
 	require.Contains(t, progress.describePending(1), "crashed (unreachable, hook running")
+}
+
+func TestWaitOmitsOnlyAMinorityOfUnreachableEphemeralServers(t *testing.T) {
+	isEphemeral := func(node *fleetstatus.NodeStatus) { node.IsEphemeral = true }
+	servers := []fleetstatus.NodeStatus{fixture.NewServer("a", runsAwaited), fixture.NewServer("b", isAbsent, isEphemeral), fixture.NewServer("c", isAbsent, isEphemeral)}
+	for serverCount, expected := range map[int]bool{2: true, 3: false} {
+		isDone, err := checkWait(fixture.NewSnapshot(record.Channel{Active: awaited}, servers[:serverCount]...), UnavailableLimit{})
+		require.NoError(t, err)
+		require.Equal(t, expected, isDone, "%d servers", serverCount)
+	}
 }

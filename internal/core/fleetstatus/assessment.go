@@ -31,6 +31,14 @@ func (r *Rollout) HasSucceeded() bool { return r.controlled.hasSucceeded() }
 // IsHalted reports whether failures stop the activation in any rack until an operator's command.
 func (r *Rollout) IsHalted() bool { return r.controlled.isHalted() }
 
+// HasHalt is IsHalted, but includes a halt that the end of a silence or a retry may end.
+func (r *Rollout) HasHalt() bool {
+	return r.controlled.state.HasHalt() && r.controlled.getMaxHalt() != rollout.HaltNone
+}
+
+// HasControllerState reports whether the controller has started the rollout.
+func (r *Rollout) HasControllerState() bool { return r.controlled.state.Position == r.Release.Position }
+
 // IsControlled reports whether any server needs a grant, so that only the controller can declare a success.
 func (r *Rollout) IsControlled() bool {
 	return r.Plan != nil || slices.ContainsFunc(r.Servers, func(server *Node) bool { return server.local.MaxReloadPercent > 0 })
@@ -43,6 +51,9 @@ func (r *Rollout) ListBlockingFailures() []rollout.Failure {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.controlled.failures), func(failure rollout.Failure) bool {
+		if r.Plan != nil {
+			return !failure.IsDefinite()
+		}
 		repeatsHook := failure.Phase == rollout.PhaseGranted && !failure.IsSilent() && !r.controlled.isStrict()
 		return !IsFinalFailure(failure) || r.controlled.isTolerated(failure) || repeatsHook
 	})
@@ -51,6 +62,8 @@ func (r *Rollout) ListBlockingFailures() []rollout.Failure {
 // selectOutcome takes a success from the servers' reports only if they need no grant, or the controller is not running.
 func (r *Rollout) selectOutcome() Outcome {
 	switch observed := SelectOutcome(r.Role, r.PhaseCounts); {
+	case r.HasSucceeded() && r.isMostlyUnhealthy():
+		return OutcomeFailed
 	case r.HasSucceeded():
 		return cmp.Or(r.silenceOutcome, OutcomeSucceeded)
 	case len(r.ListBlockingFailures()) > 0, r.Plan == nil && hasFailures(r.PhaseCounts):
@@ -125,7 +138,7 @@ func (r *Rollout) DescribeReplacement(successor *record.Release) record.PastRoll
 			outcome = OutcomeSucceeded
 		case counts.failed > counts.succeeded:
 			outcome = OutcomeFailed
-		case counts.unreachable >= counts.succeeded+counts.failed+counts.pending, !isGood && r.PhaseCounts[PhaseSilent] > 0:
+		case len(r.Servers) == 0, counts.unreachable >= max(counts.succeeded+counts.failed+counts.pending, 1), !isGood && r.PhaseCounts[PhaseSilent] > 0:
 			outcome = OutcomeUnknown
 		default:
 			outcome = OutcomeSuperseded

@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 // ConditionKind classifies the state of a rollout.
@@ -79,7 +80,9 @@ func (r *Rollout) findFault() Condition {
 	case r.controlled.snapshot.explainStoppedController() != "" && r.IsControlled() && r.PhaseCounts[PhaseDownloading] == 0 && (unfinishedCount > 0 || r.Plan != nil):
 		return Condition{ConditionStalled, r.controlled.snapshot.explainStoppedController()}
 	case r.Plan != nil && r.Plan.LacksServers:
-		return Condition{ConditionStalled, r.Plan.DescribeStep() + " has no reachable server; start one, or run rollback and deploy with other steps"}
+		return Condition{ConditionStalled, r.Plan.describeShortage()}
+	case r.Plan != nil && r.controlled.state.Halt == rollout.HaltSuspended && r.HasHalt() && !r.controlled.hasRetry: // by servers that have expired
+		return Condition{ConditionStalled, r.controlled.describeHalt(rollout.HaltSuspended, topology.Location{})}
 	default:
 		return Condition{}
 	}

@@ -72,6 +72,8 @@ func DescribeFailure(failure rollout.Failure) string {
 		return failure.Cause
 	case failure.Phase == rollout.PhaseGranted:
 		return "went silent during its activation"
+	case failure.HasLostDisk:
+		return "has an empty disk, and the trackers have lost its result"
 	case failure.Phase == rollout.PhaseUnknown:
 		return "has not reported since the trackers restarted"
 	default:
@@ -119,21 +121,26 @@ func (c *controlledRelease) findFailure(nodeName string) (failure rollout.Failur
 	return failure, isFound
 }
 
-// getHalt returns the halt of the rack at location. It is HaltSuspended while a retry may end it.
+// getHalt returns the controller's halt of the rack at location.
 func (c *controlledRelease) getHalt(location topology.Location) rollout.Halt {
-	switch halt := c.state.GetHalt(location); {
-	case len(c.failures) == 0: // The controller has yet to apply a clear-halt or a cordon.
+	return min(c.state.GetHalt(location), c.getMaxHalt())
+}
+
+// getMaxHalt is below HaltFailed while the controller has yet to apply a command that ends or suspends a halt.
+func (c *controlledRelease) getMaxHalt() rollout.Halt {
+	switch {
+	case len(c.failures) == 0: // after clear-halt or cordon
 		return rollout.HaltNone
-	case c.hasRetry:
-		return min(halt, rollout.HaltSuspended)
+	case c.hasRetry && c.channel.HookRetryPosition.Compare(c.snapshot.Controller.RecordPosition) > 0:
+		return rollout.HaltSuspended
 	default:
-		return halt
+		return rollout.HaltFailed
 	}
 }
 
 // isHalted reports whether getHalt returns HaltFailed for any rack.
 func (c *controlledRelease) isHalted() bool {
-	return c.state.IsHalted() && len(c.failures) > 0 && !c.hasRetry
+	return c.state.IsHalted() && c.getMaxHalt() == rollout.HaltFailed
 }
 
 // isTolerated reports whether the rollout can succeed in spite of failure, since that has followed a successful activation and halts nothing.
@@ -157,6 +164,8 @@ func (c *controlledRelease) describeHalt(halt rollout.Halt, location topology.Lo
 		return fmt.Sprintf("rolling activation halted in the %s: release %q has failed on %s; run rollback, retry-hook, cordon or clear-halt", scope, c.release.Name, names)
 	case c.hasRetry:
 		return "waiting for the retry on " + names
+	case slices.ContainsFunc(failures, func(failure rollout.Failure) bool { return failure.HasLostDisk }):
+		return fmt.Sprintf("rolling activation halted in the %s after lost disks: release %q may have failed on %s; run rollback, cordon or clear-halt", scope, c.release.Name, names)
 	default:
 		return fmt.Sprintf("rolling activation halted in the %s while servers are silent: release %q may have failed on %s; wait for their return, or run cordon or clear-halt",
 			scope, c.release.Name, names)

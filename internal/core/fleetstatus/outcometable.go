@@ -1,7 +1,6 @@
 package fleetstatus
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -110,5 +109,18 @@ func listActivated(channel record.Channel, records []*record.Record, channelName
 }
 
 func (t *outcomeTable) getOutcome(release *record.Release) Outcome {
-	return cmp.Or(t.outcomes[release.Position], t.findOutcome(release).Outcome)
+	if outcome := t.outcomes[release.Position]; outcome != "" {
+		return outcome
+	}
+	outcome := t.findOutcome(release).Outcome
+	if outcome != OutcomeUnknown {
+		return outcome
+	}
+	// The report of a staged release follows it to the position that deploy gives it.
+	for _, later := range slices.Backward(t.activated) {
+		if later.Name == release.Name && !later.IsRollback && later.Position.Compare(release.Position) > 0 {
+			return t.getOutcome(later)
+		}
+	}
+	return outcome
 }

@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -28,4 +29,30 @@ func TestSignedFailureOutlastsThePastRolloutsOfTheNewestRecord(t *testing.T) {
 	}
 	outcomes := fixture.NewSnapshot(record.Channel{Active: v3}).ListOutcomes(newRecords(states...), record.DefaultChannel, newFinder(fleetstatus.OutcomeSucceeded))
 	require.Equal(t, fleetstatus.OutcomeFailed, outcomes[v1.Position])
+}
+
+func TestStagedReleaseHasTheOutcomeOfItsDeployment(t *testing.T) {
+	deployed := fixture.NewRelease(v2.Name, 4)
+	snapshot := fixture.NewSnapshot(record.Channel{Active: deployed}, fixture.NewServer("a", fixture.WithActive(deployed, fleetstatus.HookNone)))
+	records := newRecords(newChannelState(record.ActionStage, record.DefaultChannel, record.Channel{Staged: v2}))
+	entries := snapshot.DescribeHistory(records, record.DefaultChannel, newFinder(fleetstatus.OutcomeUnknown)).Entries
+	require.Len(t, entries, 2)
+	for _, entry := range entries {
+		require.Equal(t, fleetstatus.OutcomeSucceeded, entry.Outcome, entry.Action)
+	}
+}
+
+func TestReleaseThatMostServersFailAfterItsSuccessHasFailed(t *testing.T) {
+	for health, expected := range map[rollout.Health]fleetstatus.Outcome{rollout.HealthHealthy: fleetstatus.OutcomeSucceeded, rollout.HealthUnhealthy: fleetstatus.OutcomeFailed} {
+		snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", fixture.WithActive(v1, fleetstatus.HookSucceeded), fixture.WithHealth(health)))
+		fixture.EditRollout(snapshot, v1).Result = rollout.ResultSucceeded
+		status := snapshot.DescribeRollout(record.DefaultChannel, v1)
+		require.Equal(t, expected, status.Outcome)
+		require.EqualValues(t, expected, status.DescribeReplacement(v2).Outcome)
+	}
+}
+
+func TestReleaseThatIsReplacedDuringItsDownloadIsSuperseded(t *testing.T) {
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", fixture.WithDownload(v1, 1, 1)))
+	require.EqualValues(t, fleetstatus.OutcomeSuperseded, snapshot.DescribeRollout(record.DefaultChannel, v1).DescribeReplacement(v2).Outcome)
 }

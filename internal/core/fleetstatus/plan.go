@@ -1,10 +1,12 @@
 package fleetstatus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -19,8 +21,12 @@ type Plan struct {
 	// FallbackRelease is empty if no earlier release is known to be good.
 	FallbackRelease string `json:"fallback_release"`
 	RollsBack       bool   `json:"rolls_back"`
-	// LacksServers is set while every server of the current step is absent, cordoned or removed.
+	// LacksServers is set while the current step cannot finish, because too many of its servers are absent, cordoned, removed or on a later release.
 	LacksServers bool `json:"lacks_servers"`
+	// LaterRelease is set if the step cannot finish since most of its servers run that release.
+	LaterRelease string `json:"-"`
+
+	hasReachableServer bool
 }
 
 // PlanStep is one step of a Plan.
@@ -42,14 +48,43 @@ func (s *Snapshot) DescribePlan(channelName string, plan *record.Plan) *Plan {
 			described.Steps[plan.FindStepIndex(server.Member)].ServerCount++
 		}
 	}
-	if state := s.Controller.Channels[channelName].FindRollout(plan.ReleasePosition); state != nil {
-		described.StepNumber, described.IsBaking = min(max(state.StepIndex, 0), len(plan.Steps))+1, state.IsBaking
-	}
-	described.LacksServers = !slices.ContainsFunc(s.ListServers(channelName), func(server *NodeStatus) bool {
-		return !s.IsAbsent(server) && !s.State.IsCordoned(server.Name) && plan.IsInStep(server.Member, described.StepNumber-1)
+	state := cmp.Or(s.Controller.Channels[channelName].FindRollout(plan.ReleasePosition), &rollout.Rollout{})
+	described.StepNumber = min(max(state.StepIndex, 0), len(plan.Steps)) + 1
+	servers := slices.DeleteFunc(s.ListServers(channelName), func(server *NodeStatus) bool {
+		return s.State.IsCordoned(server.Name) || !plan.IsInStep(server.Member, described.StepNumber-1)
 	})
-	described.IsBaking = described.IsBaking && !described.LacksServers
+	described.hasReachableServer = slices.ContainsFunc(servers, func(server *NodeStatus) bool { return !s.IsAbsent(server) })
+	described.LacksServers = !described.hasReachableServer || state.MissingCount > 0
+	if described.IsBaking = state.IsBaking && !described.LacksServers; state.MissingCount > 0 {
+		described.LaterRelease = findLaterRelease(servers, channelName, plan.ReleasePosition)
+	}
 	return described
+}
+
+// findLaterRelease returns the name of a release above position if most of servers have loaded one, or "".
+func findLaterRelease(servers []*NodeStatus, channelName string, position record.Position) (name string) {
+	laterCount := 0
+	for _, server := range servers {
+		if report := cmp.Or(server.Report.FindChannel(channelName), &ChannelReport{}).ToControllerReport(); report.IsLoaded && report.RunningPosition.Compare(position) > 0 {
+			name, laterCount = report.RunningName, laterCount+1
+		}
+	}
+	if 2*laterCount <= len(servers) {
+		return ""
+	}
+	return name
+}
+
+// describeShortage returns why the step of a plan that LacksServers cannot finish, and what ends that.
+func (p *Plan) describeShortage() string {
+	switch {
+	case p.LaterRelease != "":
+		return p.DescribeProgress() + "; activate that release, or run rollback"
+	case p.hasReachableServer:
+		return p.DescribeProgress() + "; start the others, cordon them, or run clear-halt for those that have expired"
+	default:
+		return p.DescribeStep() + " has no reachable server; start one, or run rollback and deploy with other steps"
+	}
 }
 
 // DescribeStep returns the current step, such as "step 2 of 4 (ams/r1)".
@@ -62,6 +97,10 @@ func (p *Plan) DescribeProgress() string { return p.DescribeStep() + " " + p.des
 
 func (p *Plan) describeActivity() string {
 	switch {
+	case p.LaterRelease != "":
+		return "cannot finish, since most of its servers run the later release " + p.LaterRelease
+	case p.LacksServers && p.hasReachableServer:
+		return "has the release on fewer than half of its servers"
 	case p.LacksServers:
 		return "has no reachable, uncordoned server"
 	case p.IsBaking:

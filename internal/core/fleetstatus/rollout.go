@@ -138,7 +138,8 @@ func (s *Snapshot) DescribeRollout(channelName string, release *record.Release) 
 		if controlled.plan != nil {
 			rollout.Plan = s.DescribePlan(channelName, controlled.plan)
 		}
-		rollout.Outcome, rollout.UnhealthyCount = rollout.selectOutcome(), len(rollout.listUnhealthy())
+		rollout.UnhealthyCount = len(rollout.listUnhealthy())
+		rollout.Outcome = rollout.selectOutcome()
 		rollout.Condition = cmp.Or(rollout.findFault(), rollout.classifyProgress(channel.Canaries))
 	}
 	if rollout.IsPaused || rollout.PhaseCounts[PhaseHalted] > 0 || rollout.Plan != nil && rollout.PhaseCounts[PhaseDownloading] == 0 {

@@ -1,0 +1,69 @@
+package operator
+
+import (
+	"context"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/fleetstatus"
+	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	controller "rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+)
+
+func newPlannedChannel(fallback *record.Release) record.Channel {
+	return record.Channel{Active: awaited, Plan: &record.Plan{ReleasePosition: awaited.Position, Steps: []record.Step{{{Server: "a"}}}, Fallback: fallback, RollsBack: true}}
+}
+
+// runPlanWait returns the result of a wait for the plan of channel, or a timeout once snapshots have ended.
+func runPlanWait(t *testing.T, channel record.Channel, snapshots ...*fleetstatus.Snapshot) (result *PlanResult, err error) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		result, err = waitForPlan(ctx, snapshotSequence(snapshots), newAwaitedRollout(channel), newProgressPrinter(io.Discard))
+	})
+	return result, err
+}
+
+func TestFixDuringTheRollbackOfAPlanSupersedesIt(t *testing.T) {
+	channel, server := newPlannedChannel(earlier), fixture.NewServer("a", runsAwaited)
+	_, err := runPlanWait(t, channel, fixture.NewSnapshot(channel.ApplyPlanRollback(), server), fixture.NewSnapshot(record.Channel{Active: later}, server))
+	require.ErrorIs(t, err, ErrSuperseded)
+	require.NotErrorIs(t, err, ErrActivationFailed)
+}
+
+func TestRollbackOfAPlanEndsWithoutAServerThatHasNoVariant(t *testing.T) {
+	fallback := earlier.WithVariants([]record.Release{{Variant: "gpu=h100", ManifestDigest: earlier.ManifestDigest, SizeBytes: fixture.ReleaseSize}})
+	channel := newPlannedChannel(&fallback)
+	matched := fixture.NewServer("b", fixture.WithActive(channel.GetPlanRollback().ResolveVariant("gpu=h100"), fleetstatus.HookSucceeded))
+	matched.Labels = "gpu=h100"
+	result, err := runPlanWait(t, channel, fixture.NewSnapshot(channel.ApplyPlanRollback(), fixture.NewServer("a", runsAwaited), matched))
+	require.ErrorContains(t, err, "on 1 of 2 servers, but not on a")
+	require.Equal(t, []string{"a"}, result.UnavailableServers)
+}
+
+func TestLaterReleaseOnTheServersOfAStepSupersedesThePlan(t *testing.T) {
+	channel := newPlannedChannel(earlier)
+	channel.Staged, channel.Canaries = later, []record.Selector{{Server: "a"}}
+	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("a", fixture.WithActive(later, fleetstatus.HookSucceeded)), fixture.NewServer("b", fixture.WithSealed(awaited)))
+	state := fixture.EditRollout(snapshot, awaited)
+	state.IsBaking, state.MissingCount = true, 1
+	_, err := runPlanWait(t, channel, snapshot)
+	require.ErrorIs(t, err, ErrSuperseded)
+	require.Equal(t, fleetstatus.ConditionStalled, snapshot.DescribeRollout(record.DefaultChannel, awaited).Condition.Kind)
+}
+
+func TestResultOfAPlanNamesItsUnreachableEphemeralServers(t *testing.T) {
+	channel, unreachable := newPlannedChannel(earlier), fixture.NewServer("b", isAbsent)
+	unreachable.IsEphemeral = true
+	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("a", runsAwaited), unreachable)
+	fixture.EditRollout(snapshot, awaited).Result = controller.ResultSucceeded
+	result, err := runPlanWait(t, channel, snapshot)
+	require.NoError(t, err)
+	require.Equal(t, []string{"b"}, result.UnfinishedServers)
+}
