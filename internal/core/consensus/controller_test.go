@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/rollout"
-	"rackswarm/internal/format/record"
 )
 
 func (w *world) waitForControllerLeader() (leader *simulatedTracker) {
