@@ -42,15 +42,26 @@ func TestUploadThatNeedsTheSpaceOfALastCopyIsRefused(t *testing.T) {
 	waitForHeldReleases(t, fleet, "v1", "v2", "v3")
 }
 
-func TestUploadEvictsWhatServersKeepAndTheOriginRefillsIt(t *testing.T) {
+func TestUploadEvictsNothingThatAServerKeepsWithoutConsent(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1)
 	origin := fleet.Origins[0]
 	restartOnSmallDisk(t, origin, 3*largeSize+largeSize/4)
 	publishSequence(t, fleet, 1, 3, largeSize, "--wait")
-	publish := fleet.StartCommand("publish", WriteRelease(t, 4, largeSize), "--name", "v4", "--upload-rate", "1Mbit")
+	source := WriteRelease(t, 4, largeSize)
+	fleet.Run("publish", source, "--name", "v4").RequireFailure(t, 1, "disk is full", "default/v2", "--allow-eviction")
+	require.NotContains(t, origin.ReadStderr(), "release deleted")
+}
+
+func TestOriginRefillsWhatAFailedUploadHasEvicted(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1, "--retain-releases", "3")
+	origin := fleet.Origins[0]
+	restartOnSmallDisk(t, origin, 3*largeSize+largeSize/4)
+	publishSequence(t, fleet, 1, 3, largeSize, "--wait")
+	publish := fleet.StartCommand("publish", WriteRelease(t, 4, largeSize), "--name", "v4", "--upload-rate", "1Mbit", "--allow-eviction")
 	origin.WaitForStderr("release deleted")
-	// The lease of the killed publication delays the refill until a fix has displaced v2 on the server.
+	// The lease of the killed publication delays the refill until a fix has displaced v1 on the server.
 	publish.Kill()
 	publishSequence(t, fleet, 5, 5, 1000, "--wait")
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -178,7 +179,7 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 	}
 
 	// The origin counts an evictable release as free space, but would keep the pieces that the new one reuses.
-	reusedBytes := measureNewPieces(p.manifest, p.omitEvictable(snapshot, originManifests)) - plan.UploadBytes
+	reusedBytes := measureNewPieces(p.manifest, p.omitEvictable(originManifests)) - plan.UploadBytes
 	if freeBytes := max(p.inventory.AvailableBytes-reusedBytes, 0); plan.UploadBytes > freeBytes {
 		plan.Shortages = append(plan.Shortages, SpaceShortage{Name: p.connector.name, NeededBytes: plan.UploadBytes, FreeBytes: freeBytes})
 	}
@@ -207,16 +208,16 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 
 // sharesFiles reports whether server clones or links the unchanged files of release.
 func sharesFiles(server *fleetstatus.NodeStatus, release *record.Release, reusedBytes int64) bool {
-	return server.Report.CanClone || release.SkipsRehash || server.Report.SharingThreshold.AllowsSharing(reusedBytes)
+	return server.Report.CanClone || release.SkipsRehash && server.Report.SharingThreshold.IsEnabled() || server.Report.SharingThreshold.AllowsSharing(reusedBytes)
 }
 
-// omitEvictable returns the originManifests that the upload cannot evict: those of active and staged releases, and last copies.
-func (p *publisher) omitEvictable(snapshot *fleetstatus.Snapshot, originManifests []*manifest.Manifest) []*manifest.Manifest {
+// omitEvictable returns the originManifests that the upload cannot evict: those of active and staged releases, and any without its consent.
+func (p *publisher) omitEvictable(originManifests []*manifest.Manifest) []*manifest.Manifest {
+	consent := retention.EvictionConsent{IsGranted: p.request.AllowsEviction, Channel: p.operator.credentials.GetIdentity().Channel}
 	isKept := map[manifest.Digest]bool{}
 	for name, channel := range p.start.Channels {
 		for _, release := range channel.Recent {
-			hasServerCopy := slices.ContainsFunc(snapshot.ListChannelHolders(name, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool { return !node.IsOrigin })
-			isKept[release.ManifestDigest] = isKept[release.ManifestDigest] || !hasServerCopy && !p.request.AllowsEviction
+			isKept[release.ManifestDigest] = isKept[release.ManifestDigest] || !consent.CoversChannel(name)
 		}
 		for _, release := range channel.ListReleases() {
 			isKept[release.ManifestDigest] = true

@@ -35,7 +35,7 @@ type PublishRequest struct {
 	AllowsUnmatched bool
 	// Plan, if set, is the one under which the release is activated. The commit sets its position and its fallback.
 	Plan *record.Plan
-	// AllowsEviction lets a full origin delete retained releases that no server keeps, before the commit.
+	// AllowsEviction lets a full origin delete retained releases before the commit: with publisher credentials, only those of their channel.
 	AllowsEviction bool
 	// CopyCount is the number of machines that Publication.WaitForCopies waits for. Zero
 	// selects 2, or 1 while the fleet knows no second node for the channel.

@@ -19,28 +19,28 @@ const (
 	replanInterval = 500 * time.Millisecond
 	// maxReplicatedAge is how long a view uses one result of Options.ListReplicated.
 	maxReplicatedAge = 5 * time.Second
+	// reconfirmationDelay follows a failure of Options.ConfirmReplicated, which makes another node read a release.
+	reconfirmationDelay = time.Minute
 )
 
-// LastCopyError reports that an upload would fit only without the last copies of retained releases.
+// LastCopyError reports that a release would fit only without retained releases that it may not evict.
 type LastCopyError struct {
 	*retention.SpaceError
 
-	// ManifestDigests are those of all retained releases that no other node will keep.
+	// ManifestDigests are those of all such releases.
 	ManifestDigests []manifest.Digest
 }
 
-// AllowLastCopyEviction lets the upload evict retained releases that no other node will keep. It precedes Reserve.
-func (v *View) AllowLastCopyEviction() { v.mayEvictLastCopies = true }
+// SetEvictionConsent lets the upload evict the retained releases that consent covers. It precedes Reserve.
+func (v *View) SetEvictionConsent(consent retention.EvictionConsent) { v.consent = consent }
 
 // MeasureUploadSpace returns what a new upload could use after the evictions that it is permitted.
-func (s *Store) MeasureUploadSpace(mayEvictLastCopies bool) (availableBytes int64) {
+func (s *Store) MeasureUploadSpace(consent retention.EvictionConsent) (availableBytes int64) {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	_ = s.reclaimSpace(context.Background()) // Run reports a failure.
 	usage := s.measureGuaranteedUsage(0)
-	if !mayEvictLastCopies {
-		usage.markLastCopies(s.options.ListReplicated())
-	}
+	usage.markLastCopies(consent, nil)
 	return usage.computeAvailableBytes(retention.ClassUpload)
 }
 
@@ -61,15 +61,17 @@ func (u *diskUsage) computeAvailableBytes(class retention.Class) int64 {
 	return u.Free.Add(u.ComputeReclaimable(class)).Subtract(u.Reserve).Bytes
 }
 
-// markLastCopies returns the evictable retained releases that replicatedDigests lacks.
-func (u *diskUsage) markLastCopies(replicatedDigests []manifest.Digest) (marked []manifest.Digest) {
+// markLastCopies returns the evictable retained releases that neither consent nor replicatedDigests covers.
+func (u *diskUsage) markLastCopies(consent retention.EvictionConsent, replicatedDigests []manifest.Digest) (marked []manifest.Digest) {
 	for index, item := range u.items {
-		if release := &u.Releases[index]; item.isStored && release.Class < retention.ClassPinned && u.policy.IsRetained(item.id) {
-			if release.IsLastCopy = !slices.Contains(replicatedDigests, item.id); release.IsLastCopy {
-				marked = append(marked, item.id)
-			} else {
-				u.replicated = append(u.replicated, index)
-			}
+		switch release := &u.Releases[index]; {
+		case !item.isStored || release.Class == retention.ClassPinned || !u.policy.IsRetained(item.id):
+		case u.policy.AllowsEviction(item.id, consent):
+			u.consented = append(u.consented, index)
+		case slices.Contains(replicatedDigests, item.id):
+			u.replicated = append(u.replicated, index)
+		default:
+			release.IsLastCopy, marked = true, append(marked, item.id)
 		}
 	}
 	return marked
@@ -100,7 +102,7 @@ func (v *View) evictReleases(sizeBytes, extraBytes int64) error {
 				return nil
 			}
 			if id := usage.items[deleted[position]].id; slices.Contains(usage.replicated, deleted[position]) && !v.store.options.ConfirmReplicated(id) {
-				v.unconfirmedDigests = append(v.unconfirmedDigests, id)
+				v.unconfirmedDigests, v.unconfirmedTime = append(v.unconfirmedDigests, id), time.Now()
 				break
 			}
 			if err := usage.deleteItem(deleted[position], retention.ReasonSpace); err != nil {
@@ -153,23 +155,35 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 func (v *View) planWithEvidence(neededBytes, extraBytes int64) (usage *diskUsage, deleted []int, err error) {
 	s := v.store
 	s.mutex.Lock()
-	mayEvictLastCopies := v.mayEvictLastCopies || s.policy.GetManifestPriority(v.id).Class == retention.ClassPinned
+	isCommitted := s.policy.GetManifestPriority(v.id).Class == retention.ClassPinned
 	s.mutex.Unlock()
 	s.compactPacks(neededBytes + extraBytes)
 	usage = s.measureGuaranteedUsage(neededBytes)
-	if deleted, err = v.planDeletions(usage, extraBytes); mayEvictLastCopies || !slices.ContainsFunc(deleted, usage.isCommitted) {
+	if deleted, err = v.planDeletions(usage, extraBytes); !slices.ContainsFunc(deleted, usage.isCommitted) {
 		return usage, deleted, err
 	}
-	if time.Since(v.replicatedTime) > maxReplicatedAge {
-		v.replicatedDigests, v.replicatedTime = s.options.ListReplicated(), time.Now()
+	// An upload relies on no other node, which may lose its copy before a failed publication has ended.
+	var replicatedDigests []manifest.Digest
+	if isCommitted {
+		replicatedDigests = v.listReplicated()
 	}
-	v.replicatedDigests = slices.DeleteFunc(v.replicatedDigests, func(digest manifest.Digest) bool { return slices.Contains(v.unconfirmedDigests, digest) })
-	lastCopies := usage.markLastCopies(v.replicatedDigests)
+	lastCopies := usage.markLastCopies(v.consent, replicatedDigests)
 	deleted, err = v.planDeletions(usage, extraBytes)
 	if shortage, isRefused := errors.AsType[*retention.SpaceError](err); isRefused {
 		err = &LastCopyError{SpaceError: shortage, ManifestDigests: lastCopies}
 	}
 	return usage, deleted, err
+}
+
+// listReplicated is Options.ListReplicated without the releases whose confirmation has just failed. The caller holds deletionMutex.
+func (v *View) listReplicated() []manifest.Digest {
+	if time.Since(v.replicatedTime) > maxReplicatedAge {
+		v.replicatedDigests, v.replicatedTime = v.store.options.ListReplicated(), time.Now()
+	}
+	if time.Since(v.unconfirmedTime) > reconfirmationDelay {
+		v.unconfirmedDigests = nil
+	}
+	return slices.DeleteFunc(slices.Clone(v.replicatedDigests), func(digest manifest.Digest) bool { return slices.Contains(v.unconfirmedDigests, digest) })
 }
 
 func (v *View) planDeletions(usage *diskUsage, extraBytes int64) ([]int, error) {

@@ -32,21 +32,57 @@ func TestUploadEvictsNoLastCopy(t *testing.T) {
 	o.requireComplete(o.active, o.newer, o.oldest)
 }
 
-func TestUploadEvictsTheReleaseThatOtherNodesKeep(t *testing.T) {
-	o, next := newFullOrigin(t), newSizedRelease(100, 30)
+// replicateNewer makes other nodes keep all but the oldest release.
+func (o *fullOrigin) replicateNewer(isConfirmed bool) {
 	o.options.ListReplicated = func() []manifest.Digest { return []manifest.Digest{o.active.getDigest(), o.newer.getDigest()} }
-	o.options.ConfirmReplicated = func(manifest.Digest) bool { return true }
-	view := o.openGuardedUpload(next)
-	require.NoError(t, view.Reserve())
-	require.NoError(t, next.writePieces(view, 30))
-	o.requireComplete(o.active, o.oldest)
+	o.options.ConfirmReplicated = func(manifest.Digest) bool { return isConfirmed }
 }
 
-func TestCommittedReleaseEvictsTheOldestLastCopy(t *testing.T) {
+func TestUploadEvictsNoReleaseThatOtherNodesKeep(t *testing.T) {
 	o, next := newFullOrigin(t), newSizedRelease(100, 30)
-	o.addEntry(next, retention.ClassPinned)
-	require.NoError(t, next.writePieces(o.openTestView(next.Manifest), 30))
-	o.requireComplete(o.active, o.newer)
+	o.replicateNewer(true)
+	view := o.openGuardedUpload(next)
+	require.ErrorIs(t, view.Reserve(), syscall.ENOSPC)
+	require.ErrorIs(t, next.writePieces(view, 30), syscall.ENOSPC)
+	o.requireComplete(o.active, o.newer, o.oldest)
+}
+
+func TestConsentForOneChannelEvictsOnlyWhatNoOtherRetains(t *testing.T) {
+	for _, isNewerShared := range []bool{false, true} {
+		o, next := newFullOrigin(t), newSizedRelease(100, 30)
+		for index := range o.entries {
+			o.entries[index].Channel = map[manifest.Digest]string{o.newer.getDigest(): "sandbox", o.oldest.getDigest(): "default"}[o.entries[index].ID]
+		}
+		if isNewerShared {
+			o.entries = append(o.entries, retention.Entry{ID: o.newer.getDigest(), Class: retention.ClassRollback, Channel: "default"})
+		}
+		view, consent := o.openGuardedUpload(next), retention.EvictionConsent{IsGranted: true, Channel: "sandbox"}
+		require.Equal(t, isNewerShared, o.MeasureUploadSpace(consent) < next.GetSizeBytes())
+		view.SetEvictionConsent(consent)
+		if err := errors.Join(view.Reserve(), next.writePieces(view, 30)); isNewerShared {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			o.requireComplete(o.active, o.newer, o.oldest)
+		} else {
+			require.NoError(t, err)
+			o.requireComplete(o.active, o.oldest)
+		}
+	}
+}
+
+func TestCommittedReleaseEvictsOnlyWhatOtherNodesConfirm(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		o, next := newFullOrigin(t), newSizedRelease(100, 30)
+		o.replicateNewer(isConfirmed)
+		o.addEntry(next, retention.ClassPinned)
+		if err := next.writePieces(o.openTestView(next.Manifest), 30); isConfirmed {
+			require.NoError(t, err)
+			o.requireComplete(o.active, o.oldest)
+		} else {
+			var refusal *LastCopyError
+			require.ErrorAs(t, err, &refusal)
+			o.requireComplete(o.active, o.newer, o.oldest)
+		}
+	}
 }
 
 func TestReleaseWhoseDeletionFreesNothingIsNotEvicted(t *testing.T) {
@@ -55,7 +91,7 @@ func TestReleaseWhoseDeletionFreesNothingIsNotEvicted(t *testing.T) {
 		require.NoError(t, os.Link(path, filepath.Join(o.directory, "backup-"+filepath.Base(path))))
 	}
 	view := o.openGuardedUpload(next)
-	view.AllowLastCopyEviction()
+	view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
 	require.ErrorIs(t, view.Reserve(), syscall.ENOSPC)
 	require.ErrorIs(t, next.writePieces(view, 30), syscall.ENOSPC)
 	o.requireComplete(o.active, o.newer, o.oldest)
@@ -109,17 +145,6 @@ func TestSpaceOfCacheThatWasJustDeletedCountsAsAvailable(t *testing.T) {
 	o.SetPolicy(retention.Policy{Entries: o.entries, CacheDeadline: time.Now().Add(time.Hour)})
 	require.NoError(t, o.Collect(t.Context()))
 	require.True(t, o.HasSpaceFor(newSizedRelease(150, 20).Manifest))
-}
-
-func TestUploadEvictsNoReleaseWhoseOtherCopyIsNotConfirmed(t *testing.T) {
-	o, next := newFullOrigin(t), newSizedRelease(100, 30)
-	o.options.ListReplicated = func() []manifest.Digest { return []manifest.Digest{o.newer.getDigest()} }
-	o.options.ConfirmReplicated = func(manifest.Digest) bool { return false }
-	view := o.openGuardedUpload(next)
-	require.NoError(t, view.Reserve())
-	var refusal *LastCopyError
-	require.ErrorAs(t, next.writePieces(view, 30), &refusal)
-	o.requireComplete(o.active, o.newer, o.oldest)
 }
 
 func TestManifestWithACorruptInodeBlocksNoDeletion(t *testing.T) {

@@ -55,11 +55,11 @@ type Options struct {
 	OnDeletion func(retention.Deletion)
 	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
 	ReserveBytes int64
-	// ListReplicated returns the manifest digests of the releases that other nodes will keep, which
-	// an upload may evict. It may be nil, and may block, but must not call the store.
+	// ListReplicated returns the manifest digests of the retained releases that a committed one may evict: other nodes
+	// will keep them, or an operator has consented. It may be nil, and may block, but must not call the store.
 	ListReplicated func() []manifest.Digest
-	// ConfirmReplicated is called just before an upload evicts one of those, and reports whether
-	// another node has reread its copy and promised to keep it. It is set if ListReplicated is.
+	// ConfirmReplicated is called just before the eviction of one of those, and reports whether there is such a consent,
+	// or another node has reread its copy and promised to keep it. It is set if ListReplicated is.
 	ConfirmReplicated func(manifestDigest manifest.Digest) bool
 
 	// Tests replace these, to model crashes and faults.

@@ -34,8 +34,8 @@ type diskUsage struct {
 	items         []deletable   // by index in State.Releases
 	owners        map[*View]int // indexes in State.Releases
 	deleted       []int
-	// replicated are the indexes of the retained releases that markLastCopies has left evictable.
-	replicated []int
+	// consented and replicated are the indexes of the retained releases that markLastCopies has left evictable, by its reason.
+	consented, replicated []int
 }
 
 // getRecordSpace includes the piece's header and its line in the pack's index.
@@ -184,7 +184,7 @@ func (u *diskUsage) deleteItem(index int, reason retention.Reason) error {
 			return err
 		}
 	}
-	deletion := retention.Deletion{ID: item.id, Reason: reason, FreedBytes: u.removePieces(index)}
+	deletion := retention.Deletion{ID: item.id, Reason: reason, FreedBytes: u.removePieces(index), HasConsent: slices.Contains(u.consented, index)}
 	if item.isStored && stored != nil {
 		stored.Close()
 	}

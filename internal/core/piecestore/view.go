@@ -9,6 +9,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/sparse"
 )
@@ -28,13 +29,14 @@ type View struct {
 	onChange          func()
 	getOffsets        func() *manifest.OffsetTable
 
-	mayEvictLastCopies bool
+	consent retention.EvictionConsent
 
 	// Guarded by Store.deletionMutex.
 	undecidedTime      time.Time         // of the last retention.ErrUndecided
 	replicatedDigests  []manifest.Digest // from Options.ListReplicated, at replicatedTime
 	replicatedTime     time.Time
 	unconfirmedDigests []manifest.Digest // for which Options.ConfirmReplicated has failed
+	unconfirmedTime    time.Time         // of the last such failure
 
 	// Guarded by Store.mutex.
 	entryIDs       []int32                         // by piece index, for the pieces whose hashes are known

@@ -14,7 +14,7 @@ type Release struct {
 	IsOpen bool
 	// IsSource is set while an open release copies from this one, which raises it to ClassBase.
 	IsSource bool
-	// IsLastCopy is set for a retained release that no other node will keep. Only a pinned release evicts it.
+	// IsLastCopy is set for a retained release whose deletion needs a consent that the requester lacks.
 	IsLastCopy bool
 	// WriteTime orders the cache, and is compared with the cache deadline.
 	WriteTime time.Time
@@ -173,13 +173,13 @@ func (r Release) getEffectiveClass() Class {
 	return r.Class
 }
 
-// isEvictableBy lets an upload evict committed releases that other nodes keep, unless it is
+// isEvictableBy lets an upload evict committed releases without IsLastCopy, unless it is
 // provisional: an origin has to store a release before the commit.
 func (r Release) isEvictableBy(requester Priority) bool {
 	switch class := r.getEffectiveClass(); {
 	case class <= ClassCache:
 		return !r.IsAwaited || !requester.IsProvisional
-	case r.IsLastCopy && requester.Class < ClassPinned:
+	case r.IsLastCopy:
 		return false
 	case class == ClassPinned || requester.IsProvisional || requester.Class <= ClassCache:
 		return false

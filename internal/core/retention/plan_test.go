@@ -88,7 +88,9 @@ func checkEviction(t *rapid.T) {
 		evictableCache := selectReleases(state, func(r Release) bool { return isUnusedCache(r) && (!r.IsAwaited || !requester.IsProvisional) })
 		require.False(t, simulateAllocation(state, evictableCache, false), "deleting cache suffices")
 		if requester.Class == ClassPinned && !requester.IsProvisional {
-			unpinned := selectReleases(state, func(r Release) bool { return r.Class == ClassUpload || r.Class < ClassPinned && !r.IsOpen })
+			unpinned := selectReleases(state, func(r Release) bool {
+				return !r.IsLastCopy && (r.Class == ClassUpload || r.Class < ClassPinned && !r.IsOpen)
+			})
 			require.False(t, simulateAllocation(state, unpinned, errors.Is(err, ErrUndecided)), "a committed release that fits is refused")
 		}
 		return
@@ -105,7 +107,7 @@ func checkEviction(t *rapid.T) {
 			continue
 		}
 		require.False(t, requester.IsProvisional)
-		require.True(t, !victim.IsLastCopy || requester.Class == ClassPinned, "an uncommitted release deletes a last copy")
+		require.False(t, victim.IsLastCopy, "a last copy is deleted")
 		require.True(t, simulateAllocation(state, selectReleases(state, func(r Release) bool { return r.Class < ClassPinned }), true), "the request may still fail")
 		if victim.Class == ClassUpload {
 			require.Negative(t, victim.Compare(requester.Priority), "an upload yields to an earlier one")

@@ -7,7 +7,7 @@
 //   - A deletion has a Reason. A release that the Policy does not list is cache, not garbage.
 //   - A request deletes the lowest Priority first, nothing pinned, and nothing that it can spare.
 //   - A request that is refused, or that may still be refused, deletes no retained release.
-//   - An upload, which may never be committed, deletes no last copy of a retained release.
+//   - No request deletes a release that its engine marks as a last copy.
 //   - A granted request leaves the reserve free, and the space that higher priorities need.
 package retention
 
@@ -142,8 +142,29 @@ func (p *Policy) findPriority(digest manifest.Digest, isMatch func(Entry) bool) 
 
 // IsRetained reports whether the release with manifestDigest is kept for a rollback, whatever its highest class.
 func (p *Policy) IsRetained(manifestDigest manifest.Digest) bool {
-	return p != nil && slices.ContainsFunc(p.Entries, func(entry Entry) bool {
-		return entry.Class == ClassRollback && (entry.ID == manifestDigest || entry.ManifestDigest == manifestDigest)
+	return p != nil && slices.ContainsFunc(p.Entries, func(entry Entry) bool { return entry.retains(manifestDigest) })
+}
+
+func (e Entry) retains(manifestDigest manifest.Digest) bool {
+	return e.Class == ClassRollback && (e.ID == manifestDigest || e.ManifestDigest == manifestDigest)
+}
+
+// EvictionConsent permits an upload to delete retained releases, last copies included. The zero value permits none.
+type EvictionConsent struct {
+	IsGranted bool
+	// Channel is the only one whose releases the consent covers, unless it is empty.
+	Channel string
+}
+
+// CoversChannel reports whether c permits the deletion of the releases of channel.
+func (c EvictionConsent) CoversChannel(channel string) bool {
+	return c.IsGranted && (c.Channel == "" || c.Channel == channel)
+}
+
+// AllowsEviction reports whether consent covers every channel that keeps the release with manifestDigest for a rollback.
+func (p *Policy) AllowsEviction(manifestDigest manifest.Digest, consent EvictionConsent) bool {
+	return consent.IsGranted && p != nil && !slices.ContainsFunc(p.Entries, func(entry Entry) bool {
+		return entry.retains(manifestDigest) && !consent.CoversChannel(entry.Channel)
 	})
 }
 
@@ -208,4 +229,6 @@ type Deletion struct {
 	ID         manifest.Digest // zero for pieces that belong to no release
 	Reason     Reason
 	FreedBytes int64
+	// HasConsent is set if an EvictionConsent has permitted the deletion of a retained release.
+	HasConsent bool
 }

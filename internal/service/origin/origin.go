@@ -66,7 +66,9 @@ type Origin struct {
 	// deletions is notified after each deletion from the store.
 	deletions wakeup.Signal
 	shortages shortageTable
-	backlog   atomic.Pointer[error] // the result of CheckBacklog
+	// consentedDigests has the manifest digests of the releases that were evicted with an operator's consent, until their refill.
+	consentedDigests sync.Map
+	backlog          atomic.Pointer[error] // the result of CheckBacklog
 
 	opened     chan struct{}          // closed once the engine has its store
 	openReason atomic.Pointer[string] // why opened is not closed
@@ -77,7 +79,9 @@ func New(config Config) *Origin {
 	engine := &pieceEngine{onComplete: config.Deltas.IndexRelease, hasPolicy: make(chan struct{})}
 	config.Engine, config.FindRetained = engine, engine.findRetained
 	config.VerifyStored, config.ForwardReread, config.ListStoredPieces = engine.verifyStored, config.forwardReread, engine.listStoredPieces
-	o := &Origin{config: config, engine: engine, replicas: replica.NewSet(config.Config), opened: make(chan struct{}), deletions: wakeup.NewSignal()}
+	o := &Origin{engine: engine, opened: make(chan struct{}), deletions: wakeup.NewSignal()}
+	config.IsEvictedWithConsent = o.isEvictedWithConsent
+	o.config, o.replicas = config, replica.NewSet(config.Config)
 	o.plan.Store(&replica.Plan{})
 	o.backlog.Store(&errBacklogUnknown)
 	o.openReason.Store(new("loading the piece store"))
@@ -99,6 +103,9 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 	options.ListReplicated = func() []manifest.Digest { return o.listReplicated(ctx) }
 	options.ConfirmReplicated = func(digest manifest.Digest) bool { return o.confirmReplicated(ctx, digest) }
 	options.OnDeletion = func(deletion retention.Deletion) {
+		if deletion.HasConsent {
+			o.consentedDigests.Store(deletion.ID, true)
+		}
 		if o.deletions.Notify(); o.config.StoreOptions.OnDeletion != nil {
 			o.config.StoreOptions.OnDeletion(deletion)
 		}

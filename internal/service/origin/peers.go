@@ -20,7 +20,7 @@ const (
 	holdingsTimeout   = 3 * time.Second
 	surveyTimeout     = 2 * holdingsTimeout
 	surveyWorkerCount = 64
-	// Up to maxVerifierCount servers are asked in turn to reread a release, each at minVerifiedBytesPerSecond or faster.
+	// Up to maxVerifierCount nodes are asked in turn to reread a release, each at minVerifiedBytesPerSecond or faster.
 	maxVerifierCount          = 3
 	minVerifiedBytesPerSecond = 100e6
 )
@@ -31,6 +31,8 @@ type peerHolding struct {
 
 	peer topology.Member
 }
+
+func (h peerHolding) hasConsent() bool { return h.peer.IsOrigin && h.IsEvictedWithConsent }
 
 // callPeers runs call concurrently for the other origins, or for the servers, as far as surveyTimeout allows.
 func (o *Origin) callPeers(ctx context.Context, asksOrigins bool, call func(context.Context, topology.Member)) {
@@ -70,30 +72,40 @@ func (o *Origin) surveyPeersWithErrors(ctx context.Context, asksOrigins bool) (a
 	return answers, failures
 }
 
-// listReplicated implements piecestore.Options.ListReplicated. Another origin does not count,
-// since it may evict the same release for another upload at the same time.
+// surveyAllPeers returns the holdings of the other origins, and then those of the servers.
+func (o *Origin) surveyAllPeers(ctx context.Context) []peerHolding {
+	return append(o.surveyPeers(ctx, true), o.surveyPeers(ctx, false)...)
+}
+
+// listReplicated implements piecestore.Options.ListReplicated.
 func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest.Digest) {
-	holdings, state := o.surveyPeers(ctx, false), o.config.Ledger.GetLiveState()
+	holdings, state := o.surveyAllPeers(ctx), o.config.Ledger.GetLiveState()
 	for _, holding := range holdings {
 		channel := state.GetChannel(holding.Channel)
 		newest := cmp.Or(channel.Staged, channel.Active)
 		isCurrent := newest != nil && holding.RecordPosition.Compare(newest.Position) >= 0
-		if isCurrent && holding.IsComplete && holding.IsLasting && !slices.Contains(manifestDigests, holding.ManifestDigest) {
+		if (holding.hasConsent() || isCurrent && holding.IsComplete && holding.IsLasting) && !slices.Contains(manifestDigests, holding.ManifestDigest) {
 			manifestDigests = append(manifestDigests, holding.ManifestDigest)
 		}
 	}
 	return manifestDigests
 }
 
-// confirmReplicated implements piecestore.Options.ConfirmReplicated.
+// confirmReplicated implements piecestore.Options.ConfirmReplicated. The lease pins the other copy,
+// so two origins that ask each other do not both evict the release.
 func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.Digest) bool {
+	holdings := slices.DeleteFunc(o.surveyAllPeers(ctx), func(holding peerHolding) bool { return holding.ManifestDigest != manifestDigest })
+	if slices.ContainsFunc(holdings, peerHolding.hasConsent) {
+		o.consentedDigests.Store(manifestDigest, true)
+		return true
+	}
 	var askedAddresses []string
-	for _, holding := range o.surveyPeers(ctx, false) {
-		if holding.ManifestDigest != manifestDigest || !holding.IsComplete || slices.Contains(askedAddresses, holding.peer.Address) {
+	for _, holding := range holdings {
+		if !holding.IsComplete || !holding.IsLasting || slices.Contains(askedAddresses, holding.peer.Address) {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, surveyTimeout+time.Duration(holding.SizeBytes/minVerifiedBytesPerSecond)*time.Second)
-		isGranted, _ := replica.RequestVerifiedLease(callCtx, o.config.Dialer, holding.peer.Address, manifestDigest) // Another server may answer.
+		isGranted, _ := replica.RequestVerifiedLease(callCtx, o.config.Dialer, holding.peer.Address, manifestDigest) // Another node may answer.
 		cancel()
 		if askedAddresses = append(askedAddresses, holding.peer.Address); isGranted || len(askedAddresses) == maxVerifierCount {
 			return isGranted

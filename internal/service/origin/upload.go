@@ -89,25 +89,28 @@ func (o *Origin) GetSpace() upload.Space {
 }
 
 // MeasureSpace implements upload.Backend.
-func (o *Origin) MeasureSpace(allowsEviction bool) upload.Space {
-	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(allowsEviction)}
+func (o *Origin) MeasureSpace(consent retention.EvictionConsent) upload.Space {
+	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(consent)}
 }
 
 // explainShortage adds to a *piecestore.LastCopyError the names of the releases, and the remedies.
-func (o *Origin) explainShortage(err error) error {
+func (u *draftUpload) explainShortage(err error) error {
 	shortage, isLastCopy := errors.AsType[*piecestore.LastCopyError](err)
 	if !isLastCopy {
 		return err
 	}
 	var names []string
-	for _, retained := range slices.Backward(o.plan.Load().ListRetained()) {
+	for _, retained := range slices.Backward(u.origin.plan.Load().ListRetained()) {
 		if slices.Contains(shortage.ManifestDigests, retained.ManifestDigest) {
 			names = append(names, retained.Channel+"/"+retained.Name)
 		}
 	}
-	return fmt.Errorf("%w; no server keeps a copy of the rollback releases %s, so an upload does not evict them; "+
-		"free space on the origin, restart it with a lower --retain-releases, or repeat the command with --allow-eviction, "+
-		"which deletes the oldest of them even if the publication then fails", err, fleetstatus.JoinNames(names, maxNamedReleaseCount))
+	remedy := "repeat the command with --allow-eviction, which deletes the oldest of them even if the publication then fails"
+	if u.Consent.Channel != "" {
+		remedy += fmt.Sprintf("; with these credentials, it deletes only releases of channel %q", u.Consent.Channel)
+	}
+	return fmt.Errorf("%w; the upload has no consent to evict the rollback releases %s; free space on the origin, restart it with a lower --retain-releases, or %s",
+		err, fleetstatus.JoinNames(names, maxNamedReleaseCount), remedy)
 }
 
 // OpenUpload implements upload.Backend.
@@ -116,9 +119,7 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 	// pack are withdrawn, so the upload sends those that it needs. The store's maintenance reports the error.
 	_ = o.engine.CheckPacks()
 	opened := &draftUpload{OpenRequest: request, origin: o, view: o.engine.OpenView(request.Draft.GetDigest(), request.Draft.Layout, nil)}
-	if request.AllowsEviction {
-		opened.view.AllowLastCopyEviction()
-	}
+	opened.view.SetEvictionConsent(request.Consent)
 	opened.rehash = o.newUploadRehash(opened.view, request)
 	opened.completed.Store(&completedManifest{})
 	o.engine.updatePolicy(func() {
@@ -159,7 +160,7 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 		u.origin.engine.MarkUnfinished(completed.digest)
 		u.origin.engine.updatePolicy(func() { u.completed.Store(completed) })
 	}
-	return missing, u.origin.explainShortage(u.view.Reserve())
+	return missing, u.explainShortage(u.view.Reserve())
 }
 
 func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, payload upload.Payload) error {
@@ -169,7 +170,7 @@ func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, payload upload.Pa
 	for {
 		err := u.view.WritePiece(piece)
 		if !errors.Is(err, retention.ErrUndecided) || wakeup.IsClosed(u.Ended) {
-			return u.origin.explainShortage(err)
+			return u.explainShortage(err)
 		}
 		time.Sleep(undecidedRetryDelay)
 	}

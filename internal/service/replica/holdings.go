@@ -32,6 +32,8 @@ type Holding struct {
 	// IsLasting is set if it stays retained once the node has switched to the releases of the record at RecordPosition.
 	IsLasting      bool
 	RecordPosition record.Position
+	// IsEvictedWithConsent is the result of Config.IsEvictedWithConsent.
+	IsEvictedWithConsent bool
 
 	isOnlyStaged bool
 }
@@ -52,7 +54,7 @@ func FetchHoldings(ctx context.Context, dialer *transport.Dialer, address, chann
 		if release, _ := record.DecodeRelease(encoded.GetRelease()); release != nil {
 			holdings = append(holdings, Holding{
 				Release: *release, Channel: encoded.GetChannel(), IsComplete: encoded.GetIsComplete(), IsLasting: encoded.GetIsLasting(),
-				RecordPosition: record.DecodePosition(response.GetRecordPosition()), isOnlyStaged: encoded.GetIsOnlyStaged(),
+				RecordPosition: record.DecodePosition(response.GetRecordPosition()), isOnlyStaged: encoded.GetIsOnlyStaged(), IsEvictedWithConsent: encoded.GetIsEvictedWithConsent(),
 			})
 		}
 	}
@@ -130,6 +132,7 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, completeDige
 		response.Holdings = append(response.Holdings, &replicapb.Holding{
 			Channel: holding.Channel, Release: record.EncodeRelease(&holding.Release), IsOnlyStaged: holding.isOnlyStaged,
 			IsComplete: isComplete[holding.ManifestDigest], IsLasting: holding.IsLasting,
+			IsEvictedWithConsent: p.config.IsEvictedWithConsent != nil && p.config.IsEvictedWithConsent(holding.ManifestDigest),
 		})
 	}
 	for _, release := range p.listKept(request.GetManifestDigest()) {

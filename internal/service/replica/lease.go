@@ -12,9 +12,9 @@ import (
 	"rackswarm/internal/service/transport"
 )
 
-// An origin that has evicted a release for an upload relies on the servers' copies until it has
-// refilled it, and so may a rollback until its commit. A retention lease keeps an activation
-// from displacing those meanwhile. That of a rollback also pins them against an eviction for space.
+// An origin that lacks a rollback release relies on the servers' copies until it has refilled it, and so may a rollback
+// until its commit. A retention lease keeps an activation from displacing those meanwhile. One that pins
+// also keeps them from an eviction for space.
 
 const (
 	leasePath = "/v1/retention-lease"
@@ -44,9 +44,10 @@ func newLeaseRequest(requesterID uint64, pins bool, manifestDigests ...manifest.
 	return request
 }
 
-// RequestVerifiedLease is RequestLease for one release, which the server rereads before it answers.
+// RequestVerifiedLease is RequestPin for one release, which the node rereads before it answers.
 func RequestVerifiedLease(ctx context.Context, dialer *transport.Dialer, address string, manifestDigest manifest.Digest) (isGranted bool, err error) {
-	request, response := &replicapb.RetentionLease{RequesterId: manifestDigest.GetContentID(), ManifestDigests: [][]byte{manifestDigest[:]}, Verifies: true}, &replicapb.RetentionLeaseResponse{}
+	request, response := newLeaseRequest(manifestDigest.GetContentID(), true, manifestDigest), &replicapb.RetentionLeaseResponse{}
+	request.Verifies = true
 	err = dialer.Call(ctx, address, leasePath, request, response, maxLeaseRequestSize)
 	return response.GetIsGranted(), err
 }
@@ -104,7 +105,10 @@ func (s *Set) handleLeaseRequest(ctx context.Context, request *replicapb.Retenti
 	isGranted := s.applyLease(ctx, request)
 	if digests := request.GetManifestDigests(); isGranted && request.GetVerifies() {
 		// The lease starts again after the reread, which may take minutes.
-		isGranted = len(digests) == 1 && s.config.VerifyStored(ctx, manifest.Digest(digests[0])) && s.grantLease(request)
+		isGranted = len(digests) == 1 && s.config.VerifyStored(ctx, manifest.Digest(digests[0])) && s.applyLease(ctx, request)
+		if !isGranted {
+			s.grantLease(&replicapb.RetentionLease{RequesterId: request.GetRequesterId()})
+		}
 	}
 	return &replicapb.RetentionLeaseResponse{IsGranted: isGranted}, nil
 }

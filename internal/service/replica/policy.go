@@ -105,7 +105,7 @@ func (d *decisionInputs) listRollbacks() (entries []retention.Entry) {
 		entryCount = len(entries)
 		for _, channel := range d.channels {
 			if rank < len(channel.RetainedIDs) {
-				entry := retention.Entry{ID: channel.RetainedIDs[rank], Class: retention.ClassRollback, IsProvisional: true}
+				entry := retention.Entry{ID: channel.RetainedIDs[rank], Class: retention.ClassRollback, Channel: channel.Name, IsProvisional: true}
 				if listed := committed[entry.ID]; listed != nil {
 					entry.ManifestDigest = listed.ManifestDigest
 				}
@@ -130,7 +130,9 @@ func (d *decisionInputs) listBases() (entries []retention.Entry) {
 			}
 			for _, base := range contents.ListDeltaBases(release) {
 				for _, entry := range d.getIndex().byManifestDigest[base.BaseDigest] {
-					entries = append(entries, newPolicyEntry(entry.Release, class))
+					listed := newPolicyEntry(entry.Release, class)
+					listed.Channel = entry.channel
+					entries = append(entries, listed)
 				}
 			}
 		}

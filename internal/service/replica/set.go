@@ -68,6 +68,8 @@ type Config struct {
 	VerifyStored func(ctx context.Context, manifestDigest manifest.Digest) bool
 	// ForwardReread, which may be nil, is RequestReread for the node called nodeName.
 	ForwardReread func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
+	// IsEvictedWithConsent, which may be nil, reports whether --allow-eviction has deleted the release with manifestDigest.
+	IsEvictedWithConsent func(manifestDigest manifest.Digest) bool
 	// ListStoredPieces returns, by piece index, what the node has of the release with manifestDigest; nil without its manifest.
 	ListStoredPieces func(manifestDigest manifest.Digest) []bool
 }

@@ -12,6 +12,7 @@ import (
 
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/effort"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -33,8 +34,8 @@ type Backend interface {
 	OpenDeltaBase(digest manifest.Digest) (deltacoder.Base, error)
 	// GetSpace returns an upper bound of MeasureSpace. It does not block.
 	GetSpace() Space
-	// MeasureSpace returns the room for an upload with the given OpenRequest.AllowsEviction.
-	MeasureSpace(allowsEviction bool) Space
+	// MeasureSpace returns the room for an upload with the given OpenRequest.Consent.
+	MeasureSpace(consent retention.EvictionConsent) Space
 
 	// OpenUpload starts the upload of draft, to which the Server adds the segments. Several
 	// uploads, also of one draft, may be open at once, and no record need name them.
@@ -60,8 +61,8 @@ type OpenRequest struct {
 	BaseDigest manifest.Digest
 	// SkipsRehash is record.Release.SkipsRehash.
 	SkipsRehash bool
-	// AllowsEviction lets the upload evict retained releases that no server keeps.
-	AllowsEviction bool
+	// Consent covers the retained releases that the upload may evict.
+	Consent retention.EvictionConsent
 	// ReplicatedDigests are up to MaxReplicatedCount manifests that a reachable server of the channel holds completely.
 	ReplicatedDigests []manifest.Digest
 	// Ended is closed once the publisher has disconnected or fallen silent. A blocked call of the Upload must then return.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/core/deltacoder"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
@@ -50,7 +51,7 @@ type memoryUpload struct {
 func (*memoryBackend) WaitReady(context.Context) error              { return nil }
 func (*memoryBackend) ListRetainedReleases(string) []record.Release { return nil }
 func (*memoryBackend) GetSpace() Space                              { return Space{} }
-func (*memoryBackend) MeasureSpace(bool) Space                      { return Space{} }
+func (*memoryBackend) MeasureSpace(retention.EvictionConsent) Space { return Space{} }
 func (b *memoryBackend) LoadManifest(manifest.Digest) []byte        { return b.manifest }
 
 func (*memoryBackend) OpenDeltaBase(manifest.Digest) (deltacoder.Base, error) {

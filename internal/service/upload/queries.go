@@ -29,7 +29,7 @@ func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 	backend := s.server.config.Backend
 	space := backend.GetSpace()
 	if request.GetMeasuresSpace() {
-		space = backend.MeasureSpace(request.GetAllowsEviction())
+		space = backend.MeasureSpace(s.buildConsent(request.GetAllowsEviction()))
 	}
 	response := &uploadpb.Response{AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
 	// Encoding the manifests as part of response would copy them twice.

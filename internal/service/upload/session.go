@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/deltacoder"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
@@ -214,6 +215,11 @@ func (s *session) joinUpload(ctx context.Context, request *uploadpb.Join) error 
 	return s.sendResponse(&uploadpb.Response{})
 }
 
+// buildConsent limits the consent of a publisher to its channel.
+func (s *session) buildConsent(allowsEviction bool) retention.EvictionConsent {
+	return retention.EvictionConsent{IsGranted: allowsEviction, Channel: s.conn.GetPeer().Channel}
+}
+
 // openUpload starts an upload that ends with ctx.
 func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err error) {
 	if request.GetDraftSize() > manifest.MaxEncodedSize {
@@ -225,7 +231,7 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 	}
 	opened := OpenRequest{
 		EncodedDraft: encoded, Publication: record.DecodePosition(request.GetPublication()),
-		SkipsRehash: request.GetSkipsRehash(), AllowsEviction: request.GetAllowsEviction(), Ended: ctx.Done(),
+		SkipsRehash: request.GetSkipsRehash(), Consent: s.buildConsent(request.GetAllowsEviction()), Ended: ctx.Done(),
 	}
 	for _, encodedDigest := range request.GetReplicatedDigests()[:min(len(request.GetReplicatedDigests()), MaxReplicatedCount)] {
 		digest, err := decodeDigest(encodedDigest)

@@ -296,9 +296,11 @@ type Holding struct {
 	// Every piece is durable on the node.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// It stays retained once the node has switched to the active and the staged release.
-	IsLasting     bool `protobuf:"varint,5,opt,name=is_lasting,json=isLasting,proto3" json:"is_lasting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLasting bool `protobuf:"varint,5,opt,name=is_lasting,json=isLasting,proto3" json:"is_lasting,omitempty"`
+	// This origin has evicted the release under --allow-eviction, so the others may too.
+	IsEvictedWithConsent bool `protobuf:"varint,6,opt,name=is_evicted_with_consent,json=isEvictedWithConsent,proto3" json:"is_evicted_with_consent,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
@@ -362,6 +364,13 @@ func (x *Holding) GetIsComplete() bool {
 func (x *Holding) GetIsLasting() bool {
 	if x != nil {
 		return x.IsLasting
+	}
+	return false
+}
+
+func (x *Holding) GetIsEvictedWithConsent() bool {
+	if x != nil {
+		return x.IsEvictedWithConsent
 	}
 	return false
 }
@@ -719,7 +728,7 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x10HoldingsResponse\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x129\n" +
 	"\bholdings\x18\x02 \x03(\v2\x1d.rackswarm.replica.v1.HoldingR\bholdings\x12\x1a\n" +
-	"\bmanifest\x18\x03 \x01(\fR\bmanifest\"\xc1\x01\n" +
+	"\bmanifest\x18\x03 \x01(\fR\bmanifest\"\xf8\x01\n" +
 	"\aHolding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12$\n" +
@@ -727,7 +736,8 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
-	"is_lasting\x18\x05 \x01(\bR\tisLasting\"\x8e\x01\n" +
+	"is_lasting\x18\x05 \x01(\bR\tisLasting\x125\n" +
+	"\x17is_evicted_with_consent\x18\x06 \x01(\bR\x14isEvictedWithConsent\"\x8e\x01\n" +
 	"\x0eRetentionLease\x12!\n" +
 	"\frequester_id\x18\x01 \x01(\x06R\vrequesterId\x12)\n" +
 	"\x10manifest_digests\x18\x02 \x03(\fR\x0fmanifestDigests\x12\x1a\n" +

@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPublisherEvictsNoReleaseOfAnotherChannel(t *testing.T) {
+	t.Parallel()
+	fleet, source := startFleetWithFullOrigin(t, largeSize/2), WriteRelease(t, 4, largeSize)
+	publisher := issueCredentials(t, fleet, "ci", "--publisher", "--channel", "sandbox", "--tracker", fleet.Trackers[0].Address)
+	args := []string{"publish", source, "--name", "v4", "--channel", "sandbox", "--allow-eviction"}
+	require.Contains(t, runWithCredentials(t, fleet, publisher, append(args, "--dry-run")...).RequireSuccess(t).Stdout, "origin-1 lacks space")
+	runWithCredentials(t, fleet, publisher, args...).RequireFailure(t, 1, "disk is full", "default/v1", `only releases of channel "sandbox"`)
+	waitForHeldReleases(t, fleet, "v1", "v2", "v3")
+	fleet.MustRun(args...)
+}
+
+func TestSecondOriginFollowsTheConsentThatTheFirstHasReceived(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	for _, site := range []string{"ams", "fra"} {
+		origin := fleet.StartOrigin(site)
+		fleet.WaitUntilRegistered()
+		restartOnSmallDisk(t, origin, 3*largeSize+largeSize/2)
+	}
+	fleet.WaitUntilRegistered()
+	waitForHolders(t, fleet, 2, publishSequence(t, fleet, 1, 3, largeSize)...)
+	fleet.MustRun("publish", WriteRelease(t, 4, 2*largeSize), "--name", "v4", "--allow-eviction", "--copies", "2")
+	waitForHolders(t, fleet, 2, "v3", "v4")
+}
+
+func TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	origin, agent := fleet.Origins[0], fleet.Agents[0]
+	restartOnSmallDisk(t, agent, 2*largeSize+largeSize/2)
+	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
+	// The pause, and then a running publication, delay the refill.
+	fleet.MustRun("pause")
+	origin.Stop()
+	origin.EraseDataDirectory()
+	origin.Start()
+	origin.WaitForStderr("servers keep rollback releases until their refill")
+	blocker := fleet.StartCommand("publish", WriteRelease(t, 9, 4*largeSize), "--name", "slow", "--channel", "other", "--upload-rate", "100kbit")
+	origin.WaitForStderr("action=upload")
+	fleet.MustRun("resume")
+	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1")
+	fleet.WaitUntilServers("reports a full disk", func(server ServerStatus) bool { return strings.Contains(server.Reason, "the release needs") })
+	require.NotContains(t, agent.ReadStderr(), "release deleted")
+
+	blocker.SendSignal(syscall.SIGINT)
+	fleet.WaitUntilServers("runs v3", func(server ServerStatus) bool { return server.ActiveRelease == "v3" })
+	waitForHolders(t, fleet, 1, "v1")
+}
