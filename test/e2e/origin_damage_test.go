@@ -53,3 +53,21 @@ func TestUnreadablePackBlocksNeitherUploadsNorEvictions(t *testing.T) {
 	require.NoError(t, errors.Join(os.Symlink(newestPack, path), unix.Renameat2(0, path, 0, newestPack, unix.RENAME_EXCHANGE)))
 	fleet.MustRun("publish", WriteRelease(t, 4, largeSize), "--name", "v4", "--allow-eviction")
 }
+
+func TestRestartedOriginRepairsItselfDuringAPause(t *testing.T) {
+	t.Parallel()
+	fleet, model := StartFleet(t, 1), GenerateBytes(1, largeSize)
+	origin := fleet.Origins[0]
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+	fleet.MustRun("pause")
+	origin.WaitForStderr("action=pause")
+	origin.Stop()
+	packPaths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "pieces", "*.pack"))
+	require.NoError(t, err)
+	require.NotEmpty(t, packPaths)
+	for _, path := range packPaths {
+		require.NoError(t, os.Truncate(path, 0))
+	}
+	origin.Start()
+	WaitUntil(t, "the origin has every piece again", func() bool { return measurePacks(t, origin) >= largeSize })
+}

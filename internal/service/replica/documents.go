@@ -37,10 +37,10 @@ func (d *documents) update(goal Goal, upload *Upload) error {
 	case d.draftDocument == nil:
 		d.draftDocument = d.shareDocument(goal.Release)
 	}
-	if err := d.updateDraft(upload, !goal.Mode.isPaused()); err != nil {
+	if err := d.updateDraft(upload, !goal.isHeldByPause()); err != nil {
 		return err
 	}
-	return d.updateManifest(upload, !goal.Mode.isPaused())
+	return d.updateManifest(upload, !goal.isHeldByPause())
 }
 
 // shareDocument returns nil for a release that no record describes and whose manifest is lost.

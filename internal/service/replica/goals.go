@@ -78,6 +78,7 @@ func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
 		for _, release := range channel.Releases {
 			goal := goals[release.GetID()]
 			goal.Release, goal.Mode = *release, max(goal.Mode, d.selectMode(release, isDeferred))
+			goal.isRepair = goal.Mode == ModePaused && (goal.isRepair || d.wasComplete(release))
 			if since := d.selectRehashTime(&channel, release); since.After(goal.RehashSince) {
 				goal.RehashSince = since
 			}
@@ -94,6 +95,24 @@ func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
 		d.addRetainedGoals(goals)
 	}
 	return goals
+}
+
+func (d *decisionInputs) wasComplete(release *record.Release) bool {
+	entry := d.getIndex().findSelection(release)
+	return entry != nil && entry.wasComplete
+}
+
+// listNewlyComplete returns the argument of releaseList.markComplete, without the releases that the list has marked.
+func (d *decisionInputs) listNewlyComplete() map[manifest.Digest]record.Position {
+	completed := map[manifest.Digest]record.Position{}
+	for _, channel := range d.channels {
+		for _, release := range channel.Releases {
+			if entry := d.getIndex().findSelection(release); entry != nil && !entry.wasComplete && d.statuses[release.GetID()].wasComplete() {
+				completed[release.GetID()] = getSelectedPosition(release)
+			}
+		}
+	}
+	return completed
 }
 
 // addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks, and those of requestedIDs.

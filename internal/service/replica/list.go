@@ -37,6 +37,8 @@ type listEntry struct {
 	isOnlyStaged bool
 	// selectedAt is when this node learned of SelectedPosition, which is after that command began.
 	selectedAt time.Time
+	// wasComplete is set once the node has had every piece since then.
+	wasComplete bool
 }
 
 // releaseList is a node's memory of releases, newest first. It outlasts the records that named
@@ -146,6 +148,17 @@ func (l releaseList) listNewest(channel string, contentCount int) []record.Relea
 	return append(activated, staged...)
 }
 
+// markComplete returns the list with wasComplete for the committed releases of completed. That has their selected positions by ID.
+func (l releaseList) markComplete(completed map[manifest.Digest]record.Position) releaseList {
+	l = slices.Clone(l)
+	for index := range l {
+		if position, isComplete := completed[l[index].GetID()]; isComplete && !l[index].isUpload && position == getSelectedPosition(&l[index].Release) {
+			l[index].wasComplete = true
+		}
+	}
+	return l
+}
+
 // marshal returns a ReleaseList message, followed by its CRC-32.
 func (l releaseList) marshal(inherited inheritedReleases) ([]byte, error) {
 	message := &replicapb.ReleaseList{FormatVersion: listFormatVersion, InheritedAtUnixSeconds: inherited.foundTime.Unix()}
@@ -155,7 +168,7 @@ func (l releaseList) marshal(inherited inheritedReleases) ([]byte, error) {
 	for _, entry := range l {
 		message.Releases = append(message.Releases, &replicapb.ListedRelease{
 			Channel: entry.channel, Release: record.EncodeRelease(&entry.Release), IsUpload: entry.isUpload, IsOnlyStaged: entry.isOnlyStaged,
-			SelectedAtUnixNanoseconds: entry.selectedAt.UnixNano(),
+			SelectedAtUnixNanoseconds: entry.selectedAt.UnixNano(), WasComplete: entry.wasComplete,
 		})
 	}
 	encoded, err := proto.Marshal(message)
@@ -178,7 +191,10 @@ func parseList(encoded []byte, now time.Time) (list releaseList, inherited inher
 			return nil, inherited, errors.Join(errDamagedList, err)
 		}
 		selectedAt := time.Unix(0, min(listed.GetSelectedAtUnixNanoseconds(), now.UnixNano()))
-		list = append(list, listEntry{Release: *release, channel: listed.GetChannel(), isUpload: listed.GetIsUpload(), isOnlyStaged: listed.GetIsOnlyStaged(), selectedAt: selectedAt})
+		list = append(list, listEntry{
+			Release: *release, channel: listed.GetChannel(), isUpload: listed.GetIsUpload(), isOnlyStaged: listed.GetIsOnlyStaged(), selectedAt: selectedAt,
+			wasComplete: listed.GetWasComplete(),
+		})
 	}
 	inherited.foundTime = time.Unix(min(message.GetInheritedAtUnixSeconds(), now.Unix()), 0)
 	for _, id := range message.GetInheritedIds() {

@@ -42,6 +42,16 @@ func newListIndex(list releaseList) *listIndex {
 	return x
 }
 
+// findSelection returns the committed entry of the command that has selected release, or nil.
+func (x *listIndex) findSelection(release *record.Release) *listEntry {
+	for _, entry := range x.byManifestDigest[release.ManifestDigest] {
+		if !entry.isUpload && entry.GetID() == release.GetID() && getSelectedPosition(&entry.Release) == getSelectedPosition(release) {
+			return entry
+		}
+	}
+	return nil
+}
+
 // listChannel returns a copy of the entries of one channel.
 func (x *listIndex) listChannel(name string) releaseList {
 	list := make(releaseList, len(x.byChannel[name]))

@@ -105,7 +105,7 @@ func (p *Plan) describeRelease(release *record.Release, deferralReason string) f
 	case status.Pieces == nil && status.hasLayout, status.hasManifest && progress.DurableBytes == release.SizeBytes:
 		report.State = fleetstatus.StateVerifying // The engine reads what is on the disk.
 	case p.config.Engine.FindUpload(release) != nil:
-	case status.Mode == ModePaused:
+	case status.isHeldByPause():
 		report.Reason = ReasonPaused
 	default:
 		report.Reason = p.explainStall(release, status)
@@ -128,7 +128,7 @@ func (p *Plan) explainStall(release *record.Release, status Status) string {
 		}
 	}
 	reason := p.config.Exchange.ExplainStall(content.GetFilesID(release.GetID()))
-	if status.wasComplete() && needsRepair(status.GetProgress(), release) {
+	if (status.wasComplete() || status.isRepair) && needsRepair(status.GetProgress(), release) {
 		return joinReasons(reasonRepairing, reason)
 	}
 	return reason

@@ -53,9 +53,14 @@ type Goal struct {
 	// RehashSince is the argument of Pieces.RequireRehash.
 	RehashSince time.Time
 
+	// isRepair is set if the mode is ModePaused, and the release was complete, also in an earlier process.
+	isRepair bool
 	// isRetained selects serveRetained instead of run. It is constant for the life of a replica.
 	isRetained bool
 }
+
+// isHeldByPause reports whether a pause keeps the replica from fetching anything.
+func (g Goal) isHeldByPause() bool { return g.Mode.isPaused() && !g.isRepair }
 
 // Status is a snapshot of a replica.
 type Status struct {
@@ -198,7 +203,7 @@ func (r *replica) advanceContent(ctx context.Context) (err error) {
 func (r *replica) mayDownload(pieces Pieces) bool {
 	status := r.getStatus()
 	upload := r.config.Engine.FindUpload(&status.Release)
-	isRequested := status.Mode == ModeDownload || status.Mode == ModePaused && status.wasComplete() // A pause delays no repair.
+	isRequested := status.Mode == ModeDownload || status.Mode == ModePaused && (status.wasComplete() || status.isRepair) // A pause delays no repair.
 	return isRequested && pieces.GetProgress().Fault == nil && (upload == nil || upload.IsFinished)
 }
 

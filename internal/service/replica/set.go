@@ -308,6 +308,9 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 			running.cancel()
 		}
 	}
+	if completed := inputs.listNewlyComplete(); len(completed) > 0 {
+		s.storeList(inputs.list.markComplete(completed))
+	}
 	inputs.isAnyClosing = len(s.closing) > 0
 	if s.isCaughtUp && s.isListLoaded.Load() {
 		s.setPolicy(inputs.buildPolicy())

@@ -102,7 +102,9 @@ type ListedRelease struct {
 	// When the node learned of the release's selected_position, by its own clock.
 	SelectedAtUnixNanoseconds int64 `protobuf:"varint,4,opt,name=selected_at_unix_nanoseconds,json=selectedAtUnixNanoseconds,proto3" json:"selected_at_unix_nanoseconds,omitempty"`
 	// Set if this commit staged the release, and no command activated it.
-	IsOnlyStaged  bool `protobuf:"varint,5,opt,name=is_only_staged,json=isOnlyStaged,proto3" json:"is_only_staged,omitempty"`
+	IsOnlyStaged bool `protobuf:"varint,5,opt,name=is_only_staged,json=isOnlyStaged,proto3" json:"is_only_staged,omitempty"`
+	// Set once the node has had every piece since selected_position.
+	WasComplete   bool `protobuf:"varint,6,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *ListedRelease) GetSelectedAtUnixNanoseconds() int64 {
 func (x *ListedRelease) GetIsOnlyStaged() bool {
 	if x != nil {
 		return x.IsOnlyStaged
+	}
+	return false
+}
+
+func (x *ListedRelease) GetWasComplete() bool {
+	if x != nil {
+		return x.WasComplete
 	}
 	return false
 }
@@ -715,13 +724,14 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
 	"\breleases\x18\x02 \x03(\v2#.rackswarm.replica.v1.ListedReleaseR\breleases\x12#\n" +
 	"\rinherited_ids\x18\x03 \x03(\fR\finheritedIds\x129\n" +
-	"\x19inherited_at_unix_seconds\x18\x04 \x01(\x03R\x16inheritedAtUnixSeconds\"\xe5\x01\n" +
+	"\x19inherited_at_unix_seconds\x18\x04 \x01(\x03R\x16inheritedAtUnixSeconds\"\x88\x02\n" +
 	"\rListedRelease\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12\x1b\n" +
 	"\tis_upload\x18\x03 \x01(\bR\bisUpload\x12?\n" +
 	"\x1cselected_at_unix_nanoseconds\x18\x04 \x01(\x03R\x19selectedAtUnixNanoseconds\x12$\n" +
-	"\x0eis_only_staged\x18\x05 \x01(\bR\fisOnlyStaged\"T\n" +
+	"\x0eis_only_staged\x18\x05 \x01(\bR\fisOnlyStaged\x12!\n" +
+	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"T\n" +
 	"\x0fHoldingsRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xb1\x01\n" +
