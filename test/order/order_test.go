@@ -293,9 +293,9 @@ func TestMinorityOfServersSaysWhyItDoesNotActivate(t *testing.T) {
 	}
 	f.agents[1].eraseDisk()
 	startNodes(f.agents[:2]...)
-	f.agents[0].WaitForStderr("a majority of the servers must run, and 1 of 5 have answered from an intact disk")
+	f.agents[0].WaitForStderr("only 1 of 5 servers have answered from an intact disk")
 	require.Empty(t, f.agents[1].readActive())
 
-	startNodes(f.agents[2:4]...)
+	startNodes(append(f.agents[2:4:4], f.origins...)...)
 	f.waitUntilActive("v1", f.agents[1])
 }

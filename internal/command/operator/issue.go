@@ -12,6 +12,7 @@ import (
 
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 )
@@ -54,7 +55,7 @@ func (o *Operator) readChannel(state record.State) *channelEdit {
 // It commits a record even if change has no effect, which ends every earlier command of unknown outcome.
 func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record.Record, error) {
 	return o.extendHistory(ctx, trackerclient.HeadOptions{}, func(head *trackerclient.Head) (*submission, error) {
-		child, err := o.signChange(ctx, head.Newest, o.replaceWitnesses(head, change))
+		child, err := o.signChange(ctx, head.Newest, o.applyProposals(head, change))
 		prepared := &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}
 		if child.IsProvisional() {
 			prepared.submit = o.trackers.SubmitWithoutQuorum
@@ -74,7 +75,7 @@ type submission struct {
 func (o *Operator) extendHistory(ctx context.Context, options trackerclient.HeadOptions, prepare func(head *trackerclient.Head) (*submission, error),
 ) (*record.Record, error) {
 	deadline := time.Now().Add(commandTimeout)
-	if err := runCheckOnce(&o.areTrackerNamesChecked, func() error { return o.trackers.CheckNamesUnambiguous(ctx) }); err != nil {
+	if err := o.checkTrackerNamesOnce(ctx); err != nil {
 		return nil, err
 	}
 	var competitor *record.Record
@@ -94,11 +95,11 @@ func (o *Operator) extendHistory(ctx context.Context, options trackerclient.Head
 			options.NeedsGroup = true
 			continue
 		}
-		if err := runCheckOnce(&o.isHistoryChecked, func() error { return o.trackers.CheckSingleHistory(ctx, head) }); err != nil {
+		if err := o.checkTrackersOnce(ctx, head); err != nil {
 			return nil, err
 		}
-		if competitor.Includes(head.Newest) {
-			head.Newest = competitor
+		if competitor.Includes(head.Newest) && competitor.Digest != head.Newest.Digest {
+			head.Newest, head.CanReplaceVoters, head.IsRecoveryAccepted = competitor, false, false
 		}
 		prepared, err := prepare(head)
 		if err != nil {
@@ -118,6 +119,18 @@ func (o *Operator) extendHistory(ctx context.Context, options trackerclient.Head
 	}
 }
 
+func (o *Operator) checkTrackerNamesOnce(ctx context.Context) error {
+	return runCheckOnce(&o.areTrackerNamesChecked, func() error { return o.trackers.CheckNamesUnambiguous(ctx) })
+}
+
+// checkTrackersOnce returns an error if another listed tracker would apply a command to another history than that of head.
+func (o *Operator) checkTrackersOnce(ctx context.Context, head *trackerclient.Head) error {
+	if err := o.checkTrackerNamesOnce(ctx); err != nil {
+		return err
+	}
+	return runCheckOnce(&o.isHistoryChecked, func() error { return o.trackers.CheckSingleHistory(ctx, head) })
+}
+
 // runCheckOnce runs check unless it has passed before. Its error wraps ErrUnchanged.
 func runCheckOnce(hasPassed *atomic.Bool, check func() error) error {
 	if hasPassed.Load() {
@@ -133,7 +146,17 @@ func runCheckOnce(hasPassed *atomic.Bool, check func() error) error {
 func (o *Operator) readHead(ctx context.Context, deadline time.Time, options trackerclient.HeadOptions) (*trackerclient.Head, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	head, err := o.trackers.GetWritableHead(ctx, options)
+	return o.checkHead(o.trackers.GetWritableHead(ctx, options))
+}
+
+// readConfirmedHead is readHead for a command that acts on the head without forming a group. It disregards a tracker that has yet to receive the group.
+func (o *Operator) readConfirmedHead(ctx context.Context) (*trackerclient.Head, error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	return o.checkHead(o.trackers.GetConfirmedHead(ctx))
+}
+
+func (o *Operator) checkHead(head *trackerclient.Head, err error) (*trackerclient.Head, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: no tracker can commit a record: %w", ErrUnchanged, err)
 	}
@@ -217,13 +240,18 @@ func (o *Operator) signChange(ctx context.Context, parent *record.Record, change
 	return child, err
 }
 
-// replaceWitnesses extends change by the witnesses that head proposes. A tracker that reaches no node proposes none.
-func (o *Operator) replaceWitnesses(head *trackerclient.Head, change stateChange) stateChange {
+// applyProposals extends change by what head proposes for every record. A publisher changes only its
+// channel, and a provisional record keeps the voters, since a history may continue without it.
+func (o *Operator) applyProposals(head *trackerclient.Head, change stateChange) stateChange {
 	return func(next *record.State) error {
-		if len(head.WitnessNames) > 0 && o.credentials.IsOperator() { // a publisher changes only its channel
-			next.WitnessNames = head.WitnessNames
+		if err := change(next); err != nil || !o.credentials.IsOperator() {
+			return err
 		}
-		return change(next)
+		if head.CanReplaceVoters && !(&record.Record{State: *next}).IsProvisional() {
+			witness.ReplaceVoters(next, head.Voters)
+		}
+		next.IsRecoveryAccepted = next.IsRecoveryAccepted || head.IsRecoveryAccepted
+		return nil
 	}
 }
 
@@ -237,6 +265,7 @@ func keepState(next *record.State) error {
 func hasEffect(previous, next record.State) bool {
 	isKeyRotated := next.Position.Generation != previous.Position.Generation
 	next.Position, next.ParentDigest, next.Action, next.ActionChannel = previous.Position, previous.ParentDigest, previous.Action, previous.ActionChannel
-	next.Lineage, next.FleetName, next.WitnessNames = previous.Lineage, previous.FleetName, previous.WitnessNames
+	next.Lineage, next.FleetName, next.IsRecoveryAccepted = previous.Lineage, previous.FleetName, previous.IsRecoveryAccepted
+	next.Voters, next.PreviousVoters, next.VotersPosition = previous.Voters, previous.PreviousVoters, previous.VotersPosition
 	return isKeyRotated || !reflect.DeepEqual(previous, next)
 }

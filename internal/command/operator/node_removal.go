@@ -2,10 +2,13 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 )
@@ -28,34 +31,47 @@ func (o *Operator) ListUnreachableNodes(ctx context.Context, minDuration time.Du
 	return names, nil
 }
 
-// RemoveNodes removes unreachable nodes from the fleet, after a record that names them, and replaces
-// them as witnesses. That record needs no copy, so that the last node can be removed too.
+// RemoveNodes removes unreachable nodes from the membership, and then from the voters by a record that names
+// them. A node stores the membership that precedes a record, so the copies of that record confirm both.
 func (o *Operator) RemoveNodes(ctx context.Context, names []string) error {
-	head, err := o.readHead(ctx, time.Now().Add(commandTimeout), trackerclient.HeadOptions{})
+	head, err := o.readConfirmedHead(ctx)
 	if err != nil {
 		return fmt.Errorf("remove nodes: %w", err)
 	}
-	memberAddresses := head.Newest.GetState().Trackers.Addresses
 	if head.HasGroup() {
-		if err := o.trackers.CheckRemoval(ctx, names, memberAddresses...); err != nil {
+		if err := o.checkTrackersOnce(ctx, head); err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(names, record.MaxRemovedCount) {
-			if err := o.commitRemoval(ctx, batch); err != nil {
-				return fmt.Errorf("remove nodes: %w", err)
-			}
+	}
+	if err := o.trackers.RemoveNodes(ctx, names, head.Newest.GetState().Trackers.Addresses...); err != nil || !head.HasGroup() {
+		return err
+	}
+	for batch := range slices.Chunk(names, record.MaxRemovedCount) {
+		if err := o.commitRemoval(ctx, batch, names); errors.Is(err, ErrUnchanged) { // The membership has changed.
+			return fmt.Errorf("remove nodes: %w: %s", ErrOutcomeUnknown, strings.TrimPrefix(err.Error(), ErrUnchanged.Error()+": "))
+		} else if err != nil {
+			return fmt.Errorf("remove nodes: %w", err)
 		}
 	}
-	return o.trackers.RemoveNodes(ctx, names, memberAddresses...)
+	return nil
 }
 
-func (o *Operator) commitRemoval(ctx context.Context, names []string) error {
+// commitRemoval commits a record that states batch, which is part of names. The operator's word that they are gone replaces their votes.
+func (o *Operator) commitRemoval(ctx context.Context, batch, names []string) error {
 	_, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
-		child, err := o.signChange(ctx, head.Newest, o.replaceWitnesses(head, func(next *record.State) error {
-			next.Action, next.RemovedNames = record.ActionRemoveNode, names
+		child, err := o.signChange(ctx, head.Newest, func(next *record.State) error {
+			next.Action, next.RemovedNames = record.ActionRemoveNode, batch
+			if next.Voters = next.Voters.OmitNames(names); next.Voters.IsEmpty() || head.CanReplaceVoters {
+				witness.ReplaceVoters(next, head.Voters.OmitNames(names))
+			}
+			next.PreviousVoters = next.PreviousVoters.OmitNames(names)
 			return nil
-		}))
-		return &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitWithoutQuorum}, err
+		})
+		prepared := &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}
+		if child.GetState().Voters.IsEmpty() { // The last node can be removed too.
+			prepared.submit = o.trackers.SubmitWithoutQuorum
+		}
+		return prepared, err
 	})
 	return err
 }

@@ -38,6 +38,8 @@ type RecoveryOptions struct {
 
 	// newest is the trackers' newest committed record, whose members may differ from those of a pending parent. It may be nil.
 	newest *record.Record
+	// voters are those of the new epoch.
+	voters record.Voters
 }
 
 // Recovery is the result of RecoverGroup.
@@ -146,7 +148,9 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 	if err := found.checkConnections(ctx, addresses, addresses); err != nil {
 		return nil, fmt.Errorf("%w; list only trackers that reach each other", err)
 	}
-	options.newest = found.newest
+	options.newest, options.voters = found.newest, slices.MaxFunc(found.answered, func(a, b *trackerclient.DiscoveredTracker) int {
+		return cmp.Or(a.Head.ReachableServerCount-b.Head.ReachableServerCount, len(a.Head.Voters.WitnessNames)-len(b.Head.Voters.WitnessNames))
+	}).Head.Voters
 	return o.signRecovery(ctx, addresses, selected, heads, options)
 }
 
@@ -161,7 +165,8 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 			}
 		}
 		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
-		next.Action, next.Trackers, next.RecoveryApproval = record.ActionRecoverGroup, newTrackerGroup(addresses), nil
+		next.Action, next.Trackers, next.RecoveryApproval, next.IsRecoveryAccepted = record.ActionRecoverGroup, newTrackerGroup(addresses), nil, false
+		next.Voters, next.PreviousVoters, next.VotersPosition = options.voters, record.Voters{}, record.Position{}
 		if parent.NeedsRecoveryApproval(*next) || parent.State.ParentDigest == options.newest.GetDigest() && options.newest.NeedsRecoveryApproval(*next) {
 			authority, err := options.LoadAuthority()
 			if err != nil {

@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"reflect"
-	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/rolloutreport"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/trackerclient"
 )
 
 // RollBackToPrevious is RollBack to the result of fleetstatus.Snapshot.FindPreviousRelease.
@@ -28,7 +26,7 @@ func (o *Operator) RollBackToPrevious(ctx context.Context, skipsRehash bool) (ro
 
 // findPreviousRelease also returns the confirmed state of the channel from which it has selected target.
 func (o *Operator) findPreviousRelease(ctx context.Context) (observed record.Channel, target *record.Release, err error) {
-	head, err := o.readHead(ctx, time.Now().Add(commandTimeout), trackerclient.HeadOptions{IsConfirmed: true})
+	head, err := o.readConfirmedHead(ctx)
 	if err != nil {
 		return observed, nil, err
 	}

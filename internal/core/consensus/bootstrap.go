@@ -93,16 +93,34 @@ func (r *Replica) bootstrapCluster(participants []bootstrapMember) {
 	r.runCluster()
 }
 
-// listPending returns the distinct children of the newest record that participants have accepted.
+// listPending returns the distinct children of the newest record that participants have accepted, and that may be committed.
 func (r *Replica) listPending(participants []bootstrapMember) []*record.Record {
-	var distinct []*record.Record
+	var accepted []*consensuspb.AcceptorState
 	for _, member := range participants {
-		pending := r.decodePending(member.status.GetAcceptorState())
-		if pending != nil && !slices.ContainsFunc(distinct, func(other *record.Record) bool { return other.Digest == pending.Digest }) {
+		if state := member.status.GetAcceptorState(); r.decodePending(state) != nil {
+			accepted = append(accepted, state)
+		}
+	}
+	var distinct []*record.Record
+	for _, state := range accepted {
+		pending := r.decodePending(state)
+		isSuperseded := slices.ContainsFunc(accepted, func(other *consensuspb.AcceptorState) bool {
+			return isAcceptedAfter(other, state) && !isAcceptedAfter(state, other)
+		})
+		if !isSuperseded && !slices.ContainsFunc(distinct, func(other *record.Record) bool { return other.Digest == pending.Digest }) {
 			distinct = append(distinct, pending)
 		}
 	}
 	return distinct
+}
+
+// isAcceptedAfter reports whether the leader that has proposed later would have found the record of earlier, had that been
+// committed. Terms start anew in each cluster, so only a process that has been in both can order two clusters.
+func isAcceptedAfter(later, earlier *consensuspb.AcceptorState) bool {
+	if later.GetClusterId() == earlier.GetClusterId() {
+		return later.GetTerm() > earlier.GetTerm()
+	}
+	return slices.Contains(later.GetEarlierClusterIds(), earlier.GetClusterId())
 }
 
 // canJoin reports whether known would join a cluster of this process.
@@ -157,7 +175,6 @@ func (r *Replica) listBootstrapMembers() ([]bootstrapMember, error) {
 	case r.isRecovering():
 		return participants, nil
 	case len(participants) < len(addresses) && len(r.listPending(participants)) > 1:
-		// Raft's terms cannot rank the two: they start anew when enough disks are lost.
 		return nil, explainAbsence("two records are pending, and one may be committed", absentAddresses)
 	default:
 		return participants, r.checkQuorumIntersection(participants, len(addresses))
@@ -195,7 +212,7 @@ func (r *Replica) checkQuorumIntersection(participants []bootstrapMember, member
 		}
 	}
 	intersectingCount := memberCount - memberCount/2 // includes one member of every majority
-	if currentCount >= intersectingCount {
+	if currentCount >= intersectingCount && !mayHaveLostMemberChange(participants) {
 		return nil
 	}
 	// A command is confirmed by a majority of a cluster after the nodes have stored

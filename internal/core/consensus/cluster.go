@@ -18,8 +18,11 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// maxInflightCount bounds the unacknowledged messages to one follower.
-const maxInflightCount = 32
+const (
+	// maxInflightCount bounds the unacknowledged messages to one follower.
+	maxInflightCount       = 32
+	maxEarlierClusterCount = 16
+)
 
 var errOtherHistory = errors.New("the log has another history than the ledger")
 
@@ -77,6 +80,9 @@ func (r *Replica) joinCluster(id uint64, storage *log) {
 // leaveCluster is always safe, since to the other voters it is a crash.
 func (r *Replica) leaveCluster(reason string) {
 	r.config.Logger.Debug("left the cluster", "cluster_id", r.cluster.id, "reason", reason)
+	if r.cluster.log.appliedIndex > adoptedEntryIndex {
+		r.earlierClusterIDs = slices.Concat(r.earlierClusterIDs[max(0, len(r.earlierClusterIDs)+1-maxEarlierClusterCount):], []uint64{r.cluster.id})
+	}
 	r.cluster, r.voterID, r.voterCreatedAt, r.writes.continuations = nil, r.generateID(), r.now, nil
 }
 
@@ -217,9 +223,12 @@ func (r *Replica) appendEntries(message *raftpb.Message) error {
 	}
 	// A log that ends in an earlier term may still lack entries of the leader. A sole voter
 	// needs no acceptor state, since nobody learns of an entry before the ledger has it.
-	isChanged := pending.GetDigest() != r.GetPending().GetDigest()
-	if err == nil && lastTerm == term && len(storage.voterIDs) > 1 && isChanged {
-		r.writes.setAcceptorState(&consensuspb.AcceptorState{PendingEnvelope: pending.GetEnvelope()})
+	switch {
+	case err != nil || lastTerm != term || len(storage.voterIDs) <= 1:
+	case pending != nil:
+		r.writes.setAcceptorState(&consensuspb.AcceptorState{PendingEnvelope: pending.Envelope, ClusterId: r.cluster.id, Term: term, EarlierClusterIds: r.earlierClusterIDs})
+	case r.GetPending() != nil:
+		r.writes.setAcceptorState(&consensuspb.AcceptorState{})
 	}
 	return err
 }

@@ -113,7 +113,7 @@ func (h *history) runCommand() {
 			action = record.ActionRenew
 		}
 		current.signed = h.signRecord(current.parent, action, h.drawMembers(current.parent))
-		current.signed.State.WitnessNames = h.selectWitnesses(tracker)
+		h.replaceVoters(tracker, &current.signed.State)
 		for _, receiver := range []*simulatedTracker{tracker, pickRandom(h.world, h.trackers)} {
 			h.submitAt(receiver, current, deadline, endCommand)
 		}

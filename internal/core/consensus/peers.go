@@ -83,6 +83,8 @@ func (r *Replica) getStatus() *consensuspb.Status {
 		HasLostDisk:   r.config.HasLostDisk(),
 		Addresses:     r.ListAddresses(),
 		IsRecovery:    r.isRecovering(),
+
+		PreviousAddresses: r.memberChange.previousAddresses,
 	}
 	if r.cluster != nil {
 		status.ClusterId, status.HasLeader, status.IsLeader = r.cluster.id, r.hasLeader(), r.cluster.isLeader()
@@ -138,7 +140,7 @@ func (r *Replica) HandlePollFailure(now time.Time, address string) {
 	r.advance()
 }
 
-// AddOwnAddress records that an operator has reached this process at address. A
+// AddOwnAddress records that an operator or a node has reached this process at address. A
 // process behind address translation may be unable to learn that by polling.
 func (r *Replica) AddOwnAddress(now time.Time, address string) {
 	r.now = now

@@ -1,6 +1,11 @@
 package consensus
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"rackswarm/internal/format/record"
+)
 
 // Resumption describes members that are about to form a cluster, and of which too few have kept running.
 type Resumption struct {
@@ -24,4 +29,34 @@ func (r *Replica) GetPeerNodeCount() (count int) {
 		}
 	}
 	return count
+}
+
+// memberChange is a change of the members that this process has seen, as in consensuspb.Status.PreviousAddresses, or zero.
+type memberChange struct {
+	position          record.Position
+	previousAddresses []string
+}
+
+// trackMembers sets r.memberChange if the newest record has other members of the same group.
+func (r *Replica) trackMembers() {
+	newest := r.GetNewest()
+	if newest == nil {
+		return
+	}
+	if group := newest.State.Trackers; group.ID != r.members.ID {
+		r.memberChange = memberChange{}
+	} else if !slices.Equal(group.Addresses, r.members.Addresses) {
+		r.memberChange = memberChange{newest.State.Position, record.MergeNames(r.memberChange.previousAddresses, r.members.Addresses)}
+	}
+	r.members = newest.State.Trackers
+}
+
+// mayHaveLostMemberChange reports whether the previous members may have resumed without the last change of
+// the members, since one of them has restarted. The two groups could then confirm commands on disjoint nodes.
+func mayHaveLostMemberChange(participants []bootstrapMember) bool {
+	return !slices.ContainsFunc(participants, func(member bootstrapMember) bool {
+		return member.status.GetIsCurrent() && !slices.ContainsFunc(participants, func(other bootstrapMember) bool {
+			return !other.status.GetIsCurrent() && slices.Contains(member.status.GetPreviousAddresses(), other.address)
+		})
+	})
 }

@@ -66,6 +66,8 @@ type Config struct {
 	ProbeDisk func()
 	// CheckWitnesses succeeds if enough nodes have reported for a resumption, and the ledger includes their records.
 	CheckWitnesses func(Resumption) error
+	// HasCopies reports whether a quorum of the nodes has stored the committed record at position, or a later one.
+	HasCopies func(position record.Position) bool
 	// HasLostDisk returns that field of consensuspb.Status.
 	HasLostDisk func() bool
 	// SendMessage must not block, and may drop the message.
@@ -88,6 +90,12 @@ type Replica struct {
 	// isCurrent is set once the process has caught up with a leader. It then knows
 	// every record that any process at its address has accepted.
 	isCurrent bool
+	// earlierClusterIDs are those of the last working clusters that the process has left. It is immutable.
+	earlierClusterIDs []uint64
+	// firstRecord is the last record without a parent that was proposed while the ledger was empty.
+	firstRecord  *record.Record
+	members      record.TrackerGroup // of the newest record
+	memberChange memberChange
 
 	writes     writeQueue
 	controller controllerReplica
@@ -127,11 +135,16 @@ func (r *Replica) Tick(now time.Time) {
 	if r.cluster != nil {
 		r.cluster.node.Tick()
 	}
+	if r.memberChange.previousAddresses != nil && r.CheckWritable() == nil && r.config.HasCopies(r.memberChange.position) {
+		r.memberChange = memberChange{}
+	}
 	r.advance()
 }
 
 // advance does whatever the last input has made possible.
 func (r *Replica) advance() {
+	// A process that was running before its group was formed has lost nothing, even if it has yet to join.
+	r.isCurrent = r.isCurrent || r.firstRecord != nil && r.GetNewest().Includes(r.firstRecord)
 	if r.offer != nil && (r.now.Sub(r.offeredAt) > offerTimeout || !r.CanCommit(r.offer)) {
 		r.offer = nil
 	}
@@ -139,7 +152,7 @@ func (r *Replica) advance() {
 		r.replaceVoter()
 		r.runCluster()
 	}
-	if r.cluster == nil {
+	if r.trackMembers(); r.cluster == nil {
 		r.tryBootstrap()
 	}
 	r.updateLeaderSince()
@@ -163,7 +176,9 @@ func canFollow(proposed, newest *record.Record) bool {
 // Propose tries once to commit proposed. It is safe to repeat, at any member: the
 // outcome shows in the ledger, where at most one child of a record ever appears.
 func (r *Replica) Propose(now time.Time, proposed *record.Record) {
-	r.now = now
+	if r.now = now; r.GetNewest() == nil && r.CanCommit(proposed) && proposed.State.Action == record.ActionFormGroup {
+		r.firstRecord = proposed
+	}
 	switch {
 	case !r.CanCommit(proposed):
 	case proposed.State.Trackers.ID != r.GetNewest().GetState().Trackers.ID:

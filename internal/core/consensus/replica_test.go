@@ -111,6 +111,29 @@ func TestBootstrapDoesNotChooseBetweenTwoPendingRecords(t *testing.T) {
 	require.Equal(t, committed, w.trackers[2].ledger.GetNewest())
 }
 
+func TestBootstrapPrefersThePendingRecordOfTheLaterLeader(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newGroupWorld(t, seed, 3)
+		first := w.findLeader()
+		others := slices.DeleteFunc(slices.Clone(w.trackers), func(tracker *simulatedTracker) bool { return tracker == first })
+		first.side = 1
+		w.partitionBySide()
+		require.False(t, w.commitRecord(w.signNext(), 5*time.Second, first))
+		w.requireWritable(others...)
+		if !others[0].replica.cluster.isLeader() {
+			slices.Reverse(others)
+		}
+		others[1].isDown = true
+		later := w.signNext()
+		require.False(t, w.commitRecord(later, 5*time.Second, others[0]))
+		require.NotNil(t, first.replica.GetPending())
+
+		w.healNetwork()
+		w.requireWritable(first, others[0])
+		require.True(t, w.runUntil(time.Second, func() bool { return first.ledger.GetNewest() == later }), "seed %d", seed)
+	}
+}
+
 // The knowledge of a participant that does not join may be out of date.
 func TestClusterStartsOnlyOnceEveryParticipantHasJoined(t *testing.T) {
 	w := newGroupWorld(t, 1, 3)

@@ -21,25 +21,40 @@ func (w *world) isReachable(tracker *simulatedTracker, server *simulatedServer) 
 	return hasReported && w.now-report.madeAt < witnessTimeout
 }
 
-func (w *world) selectWitnesses(tracker *simulatedTracker) []string {
+// replaceVoters gives next, the state of a child of the newest record of tracker, the voters that tracker proposes.
+func (w *world) replaceVoters(tracker *simulatedTracker, next *record.State) {
+	parent := tracker.ledger.GetNewest().GetState()
+	next.Voters, next.PreviousVoters, next.VotersPosition = parent.Voters, parent.PreviousVoters, parent.VotersPosition
 	var candidates []witness.Candidate
 	for _, server := range w.servers {
-		if w.isReachable(tracker, server) {
-			candidates = append(candidates, witness.Candidate{Member: server.member})
-		}
+		candidates = append(candidates, witness.Candidate{Member: server.member, IsAvailable: w.isReachable(tracker, server)})
 	}
-	return witness.SelectNames(tracker.ledger.GetNewest().GetState().WitnessNames, candidates)
+	copies := w.countCopies(tracker, parent, func(server *simulatedServer) bool { return w.isReachable(tracker, server) })
+	if copies.CanReplaceVoters() && !(&record.Record{State: *next}).IsProvisional() {
+		witness.ReplaceVoters(next, witness.SelectVoters(parent.Voters, candidates))
+	}
+}
+
+func (w *world) hasStoredFrom(tracker *simulatedTracker, server *simulatedServer, position record.Position) bool {
+	stored := tracker.reports[server].newest
+	return stored.GetState().Position.Compare(position) >= 0 && tracker.ledger.GetNewest().Includes(stored)
+}
+
+func (w *world) countCopies(tracker *simulatedTracker, state record.State, hasStored func(*simulatedServer) bool) *witness.Copies {
+	copies := witness.NewCopies(state)
+	for _, server := range w.servers {
+		copies.AddNode(witness.Holder{
+			Name: server.member.Name, IsOrigin: server.member.IsOrigin, HasStored: hasStored(server),
+			HasStoredVoters: w.hasStoredFrom(tracker, server, state.VotersPosition),
+			IsReachable:     w.isReachable(tracker, server), HasExited: server.isDown && !w.isCut(&server.host, &tracker.host),
+		})
+	}
+	return copies
 }
 
 // hasCopies reports whether tracker may confirm signed, which it has committed at committedAt.
 func (w *world) hasCopies(tracker *simulatedTracker, signed *record.Record, committedAt time.Duration) bool {
-	copies := witness.Copies{WitnessNames: signed.State.WitnessNames}
-	for _, server := range w.servers {
-		copies.AddNode(witness.Holder{
-			Name: server.member.Name, IsOrigin: server.member.IsOrigin, HasStored: tracker.reports[server].newest.Includes(signed),
-			IsReachable: w.isReachable(tracker, server), HasExited: server.isDown && !w.isCut(&server.host, &tracker.host),
-		})
-	}
+	copies := w.countCopies(tracker, signed.State, func(server *simulatedServer) bool { return tracker.reports[server].newest.Includes(signed) })
 	return copies.CheckDurable() == nil && (copies.IsComplete() || w.now-committedAt >= witnessTimeout)
 }
 
@@ -65,33 +80,25 @@ func (w *world) checkWitnesses(tracker *simulatedTracker, resumption Resumption)
 	poll := w.buildPoll(newest, func(server *simulatedServer) bool {
 		return tracker.reports[server].madeAt > since && newest.Includes(tracker.reports[server].newest)
 	})
-	if err := poll.CheckResumption(resumption.HasIntactDisks || newest == nil); err != nil {
+	if err := poll.CheckResumption(resumption.HasIntactDisks); err != nil {
 		return fmt.Errorf("too few servers have answered: %w", err)
 	}
 	return nil
 }
 
 func (w *world) buildPoll(newest *record.Record, hasAnswered func(*simulatedServer) bool) witness.Poll {
-	poll := witness.Poll{WitnessNames: newest.GetState().WitnessNames}
+	poll := witness.Poll{Newest: newest.GetState()}
 	for _, server := range w.servers {
 		poll.Nodes = append(poll.Nodes, witness.Node{Name: server.member.Name, IsOrigin: server.member.IsOrigin, IsContinuous: server.isContinuous, HasAnswered: hasAnswered(server)})
 	}
 	return poll
 }
 
-// survivesSnapshots is the condition of the guarantee for a restore that a tracker cannot detect: the servers
-// that lack the newest record are no majority of the fleet, nor of the witnesses of any record.
+// survivesSnapshots is the condition of the guarantee for a restore that a tracker cannot detect: a server has the newest record.
 func (h *history) survivesSnapshots() bool {
 	newest := h.getNewestCommitted()
-	stalePoll := h.buildPoll(nil, func(server *simulatedServer) bool { return server.ledger.GetNewest() != newest })
-	return h.isEverythingWitnessed() && stalePoll.CheckServerMajority() != nil && !slices.ContainsFunc(h.committed, func(earlier *record.Record) bool {
-		staleCount := 0
-		for _, server := range h.servers {
-			if server.ledger.GetNewest() != newest && slices.Contains(earlier.State.WitnessNames, server.member.Name) {
-				staleCount++
-			}
-		}
-		return 2*staleCount > len(earlier.State.WitnessNames)
+	return h.isEverythingWitnessed() && slices.ContainsFunc(h.servers, func(server *simulatedServer) bool {
+		return !server.member.IsOrigin && server.ledger.GetNewest() == newest
 	})
 }
 

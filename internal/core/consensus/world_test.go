@@ -322,8 +322,11 @@ func (w *world) startTracker(tracker *simulatedTracker) {
 			return nil
 		},
 		CheckWitnesses: func(resumption Resumption) error { return w.checkWitnesses(tracker, resumption) },
-		HasLostDisk:    func() bool { return tracker.isLost },
-		ProbeDisk:      func() {},
+		HasCopies: func(position record.Position) bool {
+			return w.countCopies(tracker, tracker.ledger.GetNewest().GetState(), func(server *simulatedServer) bool { return w.hasStoredFrom(tracker, server, position) }).CheckDurable() == nil
+		},
+		HasLostDisk: func() bool { return tracker.isLost },
+		ProbeDisk:   func() {},
 		SendMessage: func(address string, message *consensuspb.Message) {
 			receiver := w.findTracker(address)
 			w.sendPacket(&tracker.host, &receiver.host, func() { receiver.replica.HandleMessage(w.readClock(receiver), message) })

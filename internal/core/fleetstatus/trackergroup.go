@@ -50,7 +50,7 @@ func selectGroup(snapshots []AgedSnapshot, fallback TrackerGroup) TrackerGroup {
 // ListWitnesses describes the witnesses of the newest record. The result is never nil.
 func (s *Snapshot) ListWitnesses() []Witness {
 	witnesses, nodes := []Witness{}, listPointers(s.Nodes)
-	for _, name := range s.State.WitnessNames {
+	for _, name := range s.State.Voters.WitnessNames {
 		witness := Witness{Name: name, State: "removed"}
 		if index := slices.IndexFunc(nodes, func(node *NodeStatus) bool { return node.Name == name && !node.IsDuplicate }); index >= 0 {
 			if witness.Site, witness.State = nodes[index].Site, "reachable"; !nodes[index].IsReachable {

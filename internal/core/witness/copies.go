@@ -3,18 +3,25 @@ package witness
 import (
 	"errors"
 	"fmt"
-	"slices"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 )
 
 // ErrNoCopy reports a record that would not survive the loss of the trackers' disks.
 var ErrNoCopy = errors.New("no server or origin has stored it; start or repair one")
+
+const removalAdvice = "or run `rackswarm remove-node` for those that are gone"
 
 // Holder is a known node, as the tracker that has committed a record sees it.
 type Holder struct {
 	Name                   string
 	IsOrigin, IsEphemeral  bool
 	HasStored, IsReachable bool
-	// HasExited is set if the node has departed, or its process has died and so closed its connection.
+	// HasStoredVoters is set if it has stored the record at record.State.VotersPosition, or a descendant.
+	HasStoredVoters bool
+	// HasExited is set if the node cannot answer a Poll as a continuous process without the record: its
+	// process is known to have ended, or has the record and cannot store it. A closed connection proves neither.
 	HasExited bool
 	// IsColocated is set if the node is on the host of a sole tracker, and so can be lost with its disk.
 	IsColocated bool
@@ -22,58 +29,100 @@ type Holder struct {
 
 // Copies counts the nodes that have stored a committed record.
 type Copies struct {
-	WitnessNames []string // of the record
+	voters, previousVoters record.Voters
+	known                  knownNodes
+	// These are sets of names.
+	stored, storedVoters, exited map[string]bool
 
-	storedCount, storedWitnessCount, storedOriginCount, awaitedCount int
-	// serverCount omits ephemeral servers. uninformedCount of them may be running without the record.
-	serverCount, storedServerCount, uninformedCount int
-	// A lasting node is an origin or a server that is not ephemeral.
-	storedLastingCount, uninformedLastingCount int
-	// A remote node is lasting, and not colocated.
+	awaitedCount int
+	// Of all servers, voters or not, uninformedServerCount may be running without the record.
+	storedServerCount, uninformedServerCount int
+	// A remote node is neither ephemeral nor colocated.
 	storedRemoteCount, uninformedRemoteCount int
+}
+
+// NewCopies returns the Copies of the record with state, without any node.
+func NewCopies(state record.State) *Copies {
+	return &Copies{voters: state.Voters, previousVoters: state.PreviousVoters, stored: map[string]bool{}, storedVoters: map[string]bool{}, exited: map[string]bool{}}
 }
 
 // AddNode counts node.
 func (c *Copies) AddNode(node Holder) {
-	c.storedCount += countIf(node.HasStored)
-	c.storedWitnessCount += countIf(node.HasStored && slices.Contains(c.WitnessNames, node.Name))
-	c.storedOriginCount += countIf(node.HasStored && node.IsOrigin)
-	c.awaitedCount += countIf(node.IsReachable && !node.HasStored)
-	if node.IsEphemeral {
-		return
+	if c.voters.IsEmpty() {
+		c.known.addNode(node.Name, node.IsOrigin, node.IsEphemeral)
 	}
-	isUninformed := !node.HasStored && !node.HasExited
-	c.storedLastingCount += countIf(node.HasStored)
-	c.uninformedLastingCount += countIf(isUninformed)
-	c.storedRemoteCount += countIf(node.HasStored && !node.IsColocated)
-	c.uninformedRemoteCount += countIf(isUninformed && !node.IsColocated)
-	if !node.IsOrigin {
-		c.serverCount++
-		c.storedServerCount += countIf(node.HasStored)
-		c.uninformedCount += countIf(isUninformed)
+	addName(c.stored, node.Name, node.HasStored)
+	addName(c.storedVoters, node.Name, node.HasStoredVoters && c.previousVoters.HasName(node.Name))
+	addName(c.exited, node.Name, node.HasExited)
+	isUninformed, isRemote := !node.HasStored && !node.HasExited, !node.IsEphemeral && !node.IsColocated
+	c.awaitedCount += countIf(node.IsReachable && !node.HasStored)
+	c.storedServerCount += countIf(node.HasStored && !node.IsOrigin)
+	c.uninformedServerCount += countIf(isUninformed && !node.IsOrigin)
+	c.storedRemoteCount += countIf(node.HasStored && isRemote)
+	c.uninformedRemoteCount += countIf(isUninformed && isRemote)
+}
+
+func addName(set map[string]bool, name string, condition bool) {
+	if condition {
+		set[name] = true
 	}
 }
 
 // IsComplete reports whether a majority of the witnesses, or else every reachable node, has stored the record.
 func (c *Copies) IsComplete() bool {
-	return 2*c.storedWitnessCount > len(c.WitnessNames) || c.awaitedCount == 0
+	return 2*countPresent(c.voters.WitnessNames, c.stored) > len(c.voters.WitnessNames) || c.awaitedCount == 0
 }
 
-// CheckDurable returns an error if trackers with empty disks could pass Poll.CheckResumption without the record,
+// CheckDurable returns an error if a process could pass Poll.CheckQuorum without the record,
 // or if the only host with the record may be cut off from a running fleet.
 func (c *Copies) CheckDurable() error {
-	switch {
-	case c.storedCount == 0:
+	voters := c.known.resolveVoters(c.voters)
+	if len(c.stored) == 0 {
 		return ErrNoCopy
-	case c.storedOriginCount == 0 && 2*c.uninformedCount > c.serverCount:
-		return fmt.Errorf("no origin has stored it, and %d of %d servers may be running without it; start an origin, or run `rackswarm remove-node` for those that are gone",
-			c.uninformedCount, c.serverCount)
-	case c.storedLastingCount == 0 && c.uninformedLastingCount > 0: // its answer would make Poll.listRequired omit every holder
-		return fmt.Errorf("only ephemeral servers have stored it, and %d of the other nodes may be running without it; start an origin, or run `rackswarm remove-node` for those that are gone",
-			c.uninformedLastingCount)
-	case c.storedRemoteCount == 0 && c.uninformedRemoteCount > 0 && 2*c.storedServerCount < c.serverCount:
-		return fmt.Errorf("only the tracker's own host has a lasting copy, and %d of the other nodes may be running without it; reconnect one, or run `rackswarm remove-node` for those that are gone",
-			c.uninformedRemoteCount)
+	}
+	if err := c.checkQuorum(voters, c.stored); err != nil {
+		return err
+	}
+	if err := c.CheckPreviousVoters(); err != nil {
+		return err
+	}
+	if c.storedRemoteCount == 0 && c.uninformedRemoteCount > 0 && 2*countPresent(voters.ServerNames, c.stored) < len(voters.ServerNames) {
+		return fmt.Errorf("only the tracker's own host has a lasting copy, and %d of the other nodes may be running without it; reconnect one, %s", c.uninformedRemoteCount, removalAdvice)
+	}
+	return nil
+}
+
+// CheckPreviousVoters returns an error until a quorum of the previous voters has stored their replacement.
+// A process with an older record could otherwise take it for the newest on their answers.
+func (c *Copies) CheckPreviousVoters() error {
+	if c.previousVoters.IsEmpty() {
+		return nil
+	}
+	return c.checkQuorum(c.previousVoters, c.storedVoters)
+}
+
+// CanReplaceVoters reports whether a child of the record may name other voters. Holder.HasStored must be set for the
+// nodes that would store that child: a replacement that cannot be confirmed would keep later commands from making another.
+func (c *Copies) CanReplaceVoters() bool {
+	return c.voters.IsEmpty() || c.CheckPreviousVoters() == nil && c.checkQuorum(c.voters, c.stored) == nil
+}
+
+// checkQuorum requires that stored has half of the servers, or an origin and a server, and also a witness. It does
+// without the server, or the witness, if all have exited.
+func (c *Copies) checkQuorum(voters record.Voters, stored map[string]bool) error {
+	serverCount, runningServers := countPresent(voters.ServerNames, stored), listMissing(voters.ServerNames, c.exited)
+	switch hasHalf := serverCount > 0 && 2*serverCount >= len(voters.ServerNames); {
+	case voters.IsEmpty():
+		return errors.New("only ephemeral servers have stored it; start an origin")
+	case !hasHalf && countPresent(voters.OriginNames, stored) == 0:
+		return fmt.Errorf("no origin has stored it, and only %d of %d servers, since a node counts only once a confirmed command has named it; start %s, %s",
+			serverCount, len(voters.ServerNames), fleetstatus.JoinNames(append(listMissing(voters.OriginNames, stored), listMissing(voters.ServerNames, stored)...), maxNamedCount), removalAdvice)
+	case serverCount == 0 && len(runningServers) > 0:
+		return fmt.Errorf("none of the servers %s has stored it, and they may be running without it; reconnect one, %s", fleetstatus.JoinNames(runningServers, maxNamedCount), removalAdvice)
+	case serverCount == 0 && c.storedServerCount == 0 && c.uninformedServerCount > 0:
+		return fmt.Errorf("no server has stored it, and %d may be running without it; reconnect one, %s", c.uninformedServerCount, removalAdvice)
+	case countPresent(voters.WitnessNames, stored) == 0 && len(listMissing(voters.WitnessNames, c.exited)) > 0:
+		return fmt.Errorf("none of the witnesses %s has stored it, and they may be running without it; reconnect one, %s", fleetstatus.JoinNames(voters.WitnessNames, maxNamedCount), removalAdvice)
 	default:
 		return nil
 	}

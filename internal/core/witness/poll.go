@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 )
 
 // maxNamedCount bounds the node names in an error.
@@ -18,116 +19,148 @@ var ErrNoNode = errors.New("no server or origin has registered; start them with 
 type Node struct {
 	Name                  string
 	IsOrigin, IsEphemeral bool
-	// IsOptional is set for a node that is ephemeral, or has departed with a record that the process includes.
+	// IsOptional is set for a node that has left. Only a process without a record does not await it.
 	IsOptional bool
 	// HasAnswered is set if the process includes the records that the node has had since the poll began.
 	HasAnswered bool
-	// HasLostRecords is set if its disk was empty, restored or damaged.
+	// HasLostRecords is set if its disk was empty, restored or damaged, and no working group has confirmed it since.
 	HasLostRecords bool
 	// IsContinuous is set if its process has been caught up. Only a partition can have kept a later command from it.
 	IsContinuous bool
 }
 
-func (n Node) hasIntactAnswer() bool { return n.HasAnswered && !n.HasLostRecords }
-
 // Poll is the evidence that the newest record of a process is the fleet's.
 type Poll struct {
-	WitnessNames []string // of that record
-	Nodes        []Node
-	// IsMembershipCurrent is set if no node can have returned and departed again without the knowledge of the process.
-	IsMembershipCurrent bool
+	// Newest is the state of that record, which is zero if the process has none.
+	Newest record.State
+	Nodes  []Node
 }
 
-// listRequired omits the optional nodes that have not answered. After a stop of the whole
-// fleet it cannot: they may have returned meanwhile, and hold the only copy of a command.
-// A continuous ephemeral server does not disprove such a stop, since no command waits for it.
-func (p Poll) listRequired() []Node {
-	isCurrent := p.IsMembershipCurrent || slices.ContainsFunc(p.Nodes, func(node Node) bool { return node.HasAnswered && node.IsContinuous && !node.IsEphemeral })
-	return slices.DeleteFunc(slices.Clone(p.Nodes), func(node Node) bool { return isCurrent && node.IsOptional && !node.HasAnswered })
+// tally has the voters of a Poll, and sets of names. Each set is a subset of the one before.
+type tally struct {
+	record.Voters
+
+	areNamed                     bool // by the record
+	answered, intact, continuous map[string]bool
+}
+
+func (p Poll) countAnswers() tally {
+	count := tally{areNamed: !p.Newest.Voters.IsEmpty(), answered: map[string]bool{}, intact: map[string]bool{}, continuous: map[string]bool{}}
+	var known knownNodes
+	for _, node := range p.Nodes {
+		if !count.areNamed {
+			known.addNode(node.Name, node.IsOrigin, node.IsEphemeral)
+		} else if !p.Newest.Voters.HasName(node.Name) {
+			continue
+		}
+		addName(count.answered, node.Name, node.HasAnswered)
+		addName(count.intact, node.Name, node.HasAnswered && !node.HasLostRecords)
+		addName(count.continuous, node.Name, node.HasAnswered && !node.HasLostRecords && node.IsContinuous)
+	}
+	count.Voters = known.resolveVoters(p.Newest.Voters)
+	return count
+}
+
+// isCovered reports whether all of names are in trusted, and one disproves that they have all exited.
+func (t tally) isCovered(names []string, trusted map[string]bool) bool {
+	return countPresent(names, trusted) == len(names) && countPresent(names, t.continuous) > 0
+}
+
+// checkQuorum succeeds if every voter has answered, or trusted has the witnesses, or it has most servers and every origin is intact.
+// trustCondition describes the servers in trusted.
+func (t tally) checkQuorum(trusted map[string]bool, trustCondition string) error {
+	names := slices.Concat(t.OriginNames, t.ServerNames)
+	missing, serverCount := listMissing(names, t.answered), countPresent(t.ServerNames, trusted)
+	hasServerMajority := 2*serverCount > len(t.ServerNames) || len(t.ServerNames) == 0
+	cause := fmt.Sprintf("only %d of %d servers have answered %s", serverCount, len(t.ServerNames), trustCondition)
+	if hasServerMajority {
+		cause = "not every origin has answered from an intact disk"
+	}
+	switch {
+	case t.IsEmpty():
+		return ErrNoNode
+	case len(missing) == 0, hasServerMajority && countPresent(t.OriginNames, t.intact) == len(t.OriginNames), t.areNamed && t.isCovered(t.WitnessNames, trusted):
+		return nil
+	default:
+		return fmt.Errorf("%s, and %d of %d nodes may hold a later command but have not answered: %s",
+			cause, len(missing), len(names), fleetstatus.JoinNames(slices.Compact(missing), maxNamedCount))
+	}
+}
+
+// ListAwaited returns the names of the nodes whose answers could satisfy CheckQuorum.
+func (p Poll) ListAwaited() (names []string) {
+	if p.hasRecord() {
+		count := p.countAnswers()
+		return listMissing(slices.Concat(count.OriginNames, count.ServerNames), count.intact)
+	}
+	for _, node := range p.Nodes {
+		if !node.HasAnswered {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (p Poll) hasRecord() bool { return p.Newest.Position != record.Position{} }
+
+// CheckQuorum returns an error unless a holder of every confirmed record has answered, so that a node may activate.
+func (p Poll) CheckQuorum() error {
+	switch count := p.countAnswers(); {
+	case !p.hasRecord():
+		return p.checkNewFleet()
+	case count.isCovered(count.ServerNames, count.intact):
+		return nil
+	default:
+		return count.checkQuorum(count.intact, "from an intact disk")
+	}
 }
 
 // CheckResumption returns an error unless trackers that have restarted may accept commands again.
+// hasIntactDisks is as in consensus.Resumption, and so is also set after a restore that no tracker has detected.
 func (p Poll) CheckResumption(hasIntactDisks bool) error {
-	// A minority with intact disks may have missed any change.
-	p.IsMembershipCurrent = p.IsMembershipCurrent && hasIntactDisks
-	if p.hasContinuousMajority() {
-		return nil
-	}
-	if err := p.checkComplete(); err == nil || !hasIntactDisks {
-		return err
-	}
-	return p.checkQuorum()
-}
-
-// hasContinuousMajority reports whether every required origin has answered from an intact disk, and most
-// servers from a continuous process. By Copies.CheckDurable, one of those has stored each confirmed command.
-func (p Poll) hasContinuousMajority() bool {
-	serverCount, continuousCount := 0, 0
-	for _, node := range p.Nodes {
-		if !node.IsOrigin && !node.IsEphemeral {
-			serverCount++
-			continuousCount += countIf(node.hasIntactAnswer() && node.IsContinuous)
+	switch count := p.countAnswers(); {
+	case !p.hasRecord():
+		return p.checkNewFleet()
+	case !hasIntactDisks: // A server that has restarted may run from a snapshot of its block device.
+		if err := count.checkQuorum(count.continuous, "without a restart"); err != nil {
+			return fmt.Errorf("their disks were empty or restored, %w", err)
 		}
-	}
-	return 2*continuousCount > serverCount && !slices.ContainsFunc(p.listRequired(), func(node Node) bool { return node.IsOrigin && !node.hasIntactAnswer() })
-}
-
-// checkComplete returns an error unless every node that may hold the only copy of a confirmed command has answered.
-func (p Poll) checkComplete() error {
-	required := p.listRequired()
-	var missing []string
-	for _, node := range required {
-		if !node.HasAnswered {
-			missing = append(missing, node.Name)
-		}
-	}
-	switch {
-	case len(required) == 0:
-		return ErrNoNode
-	case len(missing) == 0:
 		return nil
+	case p.canResumeWithoutOrigins(count):
+		return nil
+	case !count.areNamed && len(count.WitnessNames) > 0 && countPresent(count.WitnessNames, count.intact) == len(count.WitnessNames):
+		return nil // The version that wrote the record has awaited no more, and its upgrade restarts the witnesses too.
 	default:
-		return fmt.Errorf("their disks were empty or restored, and %d of %d nodes may hold a later command but have not answered: %s",
-			len(missing), len(required), fleetstatus.JoinNames(slices.Compact(missing), maxNamedCount))
+		return count.checkQuorum(count.intact, "from an intact disk")
 	}
 }
 
-// checkQuorum succeeds if a majority of the witnesses has answered from intact disks. Witnesses
-// change only with a command, so it falls back to CheckServerMajority for those that have gone since.
-func (p Poll) checkQuorum() error {
-	intactCount := 0
-	for _, node := range p.Nodes {
-		intactCount += countIf(node.hasIntactAnswer() && slices.Contains(p.WitnessNames, node.Name))
+// canResumeWithoutOrigins reports whether every server among the voters has answered or, if they have none, every known server.
+// It misses only a record that an origin alone has confirmed, which the trackers' own disks have. P6 needs this exception.
+func (p Poll) canResumeWithoutOrigins(count tally) bool {
+	if len(count.ServerNames) > 0 {
+		return countPresent(count.ServerNames, count.answered) == len(count.ServerNames)
 	}
-	if 2*intactCount > len(p.WitnessNames) {
-		return nil
-	}
-	err := p.CheckServerMajority()
-	if err == nil || len(p.WitnessNames) == 0 {
-		return err
-	}
-	return fmt.Errorf("no majority of the witnesses (%s) has answered, and %w", fleetstatus.JoinNames(p.WitnessNames, maxNamedCount), err)
+	servers := slices.DeleteFunc(slices.Clone(p.Nodes), func(node Node) bool { return node.IsOrigin })
+	return len(servers) > 0 && !slices.ContainsFunc(servers, func(node Node) bool { return !node.HasAnswered })
 }
 
-// CheckServerMajority succeeds if more than half of the required servers have answered
-// from intact disks, or all from any disk. Without servers, the origins count.
-func (p Poll) CheckServerMajority() error {
-	required := p.listRequired()
+// checkNewFleet succeeds if more than half of the servers have answered without a record. Without servers, the origins count.
+func (p Poll) checkNewFleet() error {
+	required := slices.DeleteFunc(slices.Clone(p.Nodes), func(node Node) bool { return node.IsOptional && !node.HasAnswered })
 	if slices.ContainsFunc(required, func(node Node) bool { return !node.IsOrigin }) {
 		required = slices.DeleteFunc(required, func(node Node) bool { return node.IsOrigin })
 	}
-	answerCount, intactCount, voterCount := 0, 0, 0
+	answerCount := 0
 	for _, node := range required {
-		voterCount += countIf(!node.IsOptional || !node.HasAnswered || !node.HasLostRecords) // omits a new ephemeral server
 		answerCount += countIf(node.HasAnswered)
-		intactCount += countIf(node.hasIntactAnswer())
 	}
 	switch {
 	case len(required) == 0:
 		return ErrNoNode
-	case 2*intactCount > voterCount || answerCount == len(required):
+	case 2*answerCount > len(required):
 		return nil
 	default:
-		return fmt.Errorf("only %d of %d servers have answered from an intact disk", intactCount, len(required))
+		return fmt.Errorf("only %d of %d servers have answered", answerCount, len(required))
 	}
 }

@@ -5,42 +5,49 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
 )
 
-func TestResumptionAtEachThreshold(t *testing.T) {
-	// A node is continuous (c), restarted (r), emptied (e), missing (m) or departed (d).
-	nodes := map[rune]Node{
-		'c': {HasAnswered: true, IsContinuous: true}, 'r': {HasAnswered: true}, 'e': {HasAnswered: true, HasLostRecords: true}, 'm': {}, 'd': {IsOptional: true},
-	}
-	// The first node is the origin, and the first four are the witnesses.
-	for states, expected := range map[string]struct{ withIntactDisks, withEmptyDisks bool }{
-		"rcccm":    {true, true},
-		"rccrm":    {true, false},
-		"ecccm":    {true, false},
-		"mcccc":    {true, false},
-		"eeeee":    {true, true},
-		"rcddd":    {true, true},
-		"rrddd":    {false, false},
-		"rrrmmmmm": {true, false},
-		"rrmmmmmm": {false, false},
-		"rremmmmm": {false, false},
-		"mmmmrrrr": {true, false},
-		"mmmmrrr":  {false, false},
+func TestQuorumAtEachThreshold(t *testing.T) {
+	// A node is continuous (c), restarted (r), emptied (e) or missing (m).
+	nodes := map[rune]Node{'c': {HasAnswered: true, IsContinuous: true}, 'r': {HasAnswered: true}, 'e': {HasAnswered: true, HasLostRecords: true}, 'm': {}}
+	// The first node is the origin, and the first three are the witnesses.
+	for states, expected := range map[string]struct{ withIntactDisks, withEmptyDisks, withoutTracker bool }{
+		"rcccm":    {true, true, true},
+		"rccrm":    {true, false, true},
+		"rmmcc":    {false, false, false},
+		"ecccm":    {false, false, false},
+		"mcccm":    {false, false, false},
+		"mcccc":    {true, false, true},
+		"mrrrr":    {true, false, false},
+		"mccce":    {true, false, false},
+		"eeeee":    {true, true, true},
+		"cccmmmmm": {true, true, true},
+		"rrcmmmmm": {true, false, true},
+		"rrrmmmmm": {false, false, false},
+		"ccmmmmmm": {false, false, false},
+		"ccemmmmm": {false, false, false},
 	} {
-		poll := Poll{WitnessNames: []string{"0", "1", "2", "3"}}
+		poll := Poll{Newest: record.State{Position: record.Position{Sequence: 1}, Voters: record.Voters{OriginNames: []string{"0"}, WitnessNames: []string{"0", "1", "2"}}}}
 		for index, state := range states {
 			node := nodes[state]
-			node.Name, node.IsOrigin = strconv.Itoa(index), index == 0
+			if node.Name, node.IsOrigin = strconv.Itoa(index), index == 0; !node.IsOrigin {
+				poll.Newest.Voters.ServerNames = append(poll.Newest.Voters.ServerNames, node.Name)
+			}
 			poll.Nodes = append(poll.Nodes, node)
 		}
 		require.Equal(t, expected.withIntactDisks, poll.CheckResumption(true) == nil, "%s with intact disks", states)
 		require.Equal(t, expected.withEmptyDisks, poll.CheckResumption(false) == nil, "%s with empty disks", states)
+		require.Equal(t, expected.withoutTracker, poll.CheckQuorum() == nil, "%s without a tracker", states)
 	}
 }
 
-func TestHalfOfTheWitnessesDoNotCompleteACommand(t *testing.T) {
-	copies := Copies{WitnessNames: []string{"a", "b"}}
-	copies.AddNode(Holder{Name: "a", IsReachable: true, HasStored: true})
-	copies.AddNode(Holder{Name: "b", IsReachable: true})
-	require.False(t, copies.IsComplete())
+func TestPollAwaitsVotersThatItsMembershipLacks(t *testing.T) {
+	poll := Poll{
+		Newest: record.State{Position: record.Position{Sequence: 1}, Voters: record.Voters{OriginNames: []string{"origin"}, ServerNames: []string{"a", "b"}}},
+		Nodes:  []Node{{Name: "a", HasAnswered: true, IsContinuous: true}},
+	}
+	require.ErrorContains(t, poll.CheckResumption(false), "2 of 3 nodes may hold a later command but have not answered: origin, b")
+	require.Equal(t, []string{"origin", "b"}, poll.ListAwaited())
 }

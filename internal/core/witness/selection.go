@@ -1,13 +1,13 @@
 // Package witness holds the rules by which the nodes keep confirmed commands for the trackers.
 //
-// Each record names a few witnesses, so the consensus that commits it also replaces those that are down.
-// A command waits for a majority of them, and trackers that restart with intact disks ask one.
-// A single node may have to confirm a command, so trackers without such disks need more evidence:
-// Copies.CheckDurable and Poll.CheckResumption are a pair, of which neither may change alone.
-// journal/witnesses.md has the argument and its limits. The functions perform no I/O.
+// Each record names its voters. Every set of them that confirms a record (Copies.CheckDurable) intersects
+// every set from which a process that has restarted takes the newest (Poll.CheckQuorum), so neither
+// function may change alone. Other voters take over only once a quorum of their predecessors has stored that
+// change. journal/witnesses.md has the argument and its limits. The functions perform no I/O.
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,39 +15,130 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-// Candidate is a reachable node that can store records.
+// Candidate is a known node that is not ephemeral.
 type Candidate struct {
 	topology.Member
 
-	IsEphemeral bool
+	// IsAvailable is set if the node is reachable, and can store records.
+	IsAvailable bool
 }
 
-// SelectNames returns record.State.WitnessNames for the child of a record that names previous. In descending priority,
-// it prefers nodes that are not ephemeral, distinct sites, distinct racks, the previous witnesses, and origins.
-func SelectNames(previous []string, candidates []Candidate) []string {
-	var names []string
-	siteCounts, rackCounts := map[string]int{}, map[topology.Location]int{}
-	computeRank := func(candidate Candidate) [5]int {
-		return [...]int{
-			countIf(candidate.IsEphemeral), siteCounts[candidate.Site], rackCounts[candidate.Location],
-			countIf(!slices.Contains(previous, candidate.Name)), countIf(!candidate.IsOrigin),
-		}
+// SelectVoters returns the voters that should follow previous. A candidate that is not available stays a voter while there
+// is room, so that it counts once it returns. Origins alone are no witnesses of a fleet with servers: no command could do without them.
+func SelectVoters(previous record.Voters, candidates []Candidate) record.Voters {
+	selectRole := func(isOrigin bool) []Candidate {
+		ofRole := slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool { return candidate.IsOrigin != isOrigin })
+		return selectSpread(ofRole, record.MaxVoterCount, previous.HasName)
 	}
-	for candidates = slices.Clone(candidates); len(candidates) > 0 && len(names) < record.MaxWitnessCount; {
-		best := slices.MinFunc(candidates, func(a, b Candidate) int {
-			rankA, rankB := computeRank(a), computeRank(b)
-			if rankA == rankB {
-				return strings.Compare(a.Name, b.Name)
+	origins, servers := selectRole(true), selectRole(false)
+	voters := record.Voters{OriginNames: listNames(origins), ServerNames: listNames(servers)}
+	if len(servers) == 0 || slices.ContainsFunc(servers, func(server Candidate) bool { return server.IsAvailable }) {
+		available := slices.DeleteFunc(slices.Concat(origins, servers), func(voter Candidate) bool { return !voter.IsAvailable })
+		voters.WitnessNames = listNames(selectSpread(available, record.MaxWitnessCount, func(name string) bool { return slices.Contains(previous.WitnessNames, name) }))
+	}
+	return voters
+}
+
+// selectSpread reorders candidates, and returns up to count of them. In descending priority, it
+// prefers available nodes, distinct sites, distinct racks, those for which wasSelected is true, and origins.
+func selectSpread(candidates []Candidate, count int, wasSelected func(name string) bool) []Candidate {
+	if len(candidates) <= count {
+		return candidates
+	}
+	type rankedCandidate struct {
+		*Candidate
+
+		rank int
+	}
+	ranked := make([]rankedCandidate, len(candidates))
+	for index := range candidates {
+		ranked[index] = rankedCandidate{&candidates[index], 2*countIf(!wasSelected(candidates[index].Name)) + countIf(!candidates[index].IsOrigin)}
+	}
+	compareRanks := func(a, b rankedCandidate) int {
+		return cmp.Or(countIf(b.IsAvailable)-countIf(a.IsAvailable), a.rank-b.rank)
+	}
+	slices.SortFunc(ranked, func(a, b rankedCandidate) int { return cmp.Or(compareRanks(a, b), strings.Compare(a.Name, b.Name)) })
+	// Each pass moves the first candidate of every rack, or of every site, before the second of any.
+	for _, isBySite := range []bool{false, true} {
+		counts := map[topology.Location]int{}
+		for index, candidate := range ranked {
+			location := candidate.Location
+			if isBySite {
+				location.Rack = ""
 			}
-			return slices.Compare(rankA[:], rankB[:])
-		})
-		names = append(names, best.Name)
-		siteCounts[best.Site]++
-		rackCounts[best.Location]++
-		candidates = slices.DeleteFunc(candidates, func(other Candidate) bool { return other.Name == best.Name })
+			ranked[index].rank = counts[location]
+			counts[location]++
+		}
+		slices.SortStableFunc(ranked, compareRanks)
+	}
+	selected := make([]Candidate, count)
+	for index := range selected {
+		selected[index] = *ranked[index].Candidate
+	}
+	return selected
+}
+
+func listNames(candidates []Candidate) (names []string) {
+	for _, candidate := range candidates {
+		names = append(names, candidate.Name)
 	}
 	slices.Sort(names)
 	return names
+}
+
+// ReplaceVoters gives voters to next, the state of a child of a record for which Copies.CanReplaceVoters is true.
+func ReplaceVoters(next *record.State, voters record.Voters) {
+	previous := next.Voters
+	if previous.IsEmpty() { // Every known node has counted so far.
+		previous.OriginNames, previous.ServerNames = voters.OriginNames, voters.ServerNames
+		previous = omitUnlistedWitnesses(previous)
+	}
+	if next.Voters, next.PreviousVoters, next.VotersPosition = voters, previous, next.Position; previous.Equal(voters) {
+		next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Position{}
+	}
+}
+
+func omitUnlistedWitnesses(voters record.Voters) record.Voters {
+	voters.WitnessNames = slices.DeleteFunc(slices.Clone(voters.WitnessNames), func(name string) bool { return !voters.HasName(name) })
+	return voters
+}
+
+// knownNodes collects the origins and the servers that are not ephemeral.
+type knownNodes record.Voters
+
+func (k *knownNodes) addNode(name string, isOrigin, isEphemeral bool) {
+	if isOrigin {
+		k.OriginNames = append(k.OriginNames, name)
+	} else if !isEphemeral {
+		k.ServerNames = append(k.ServerNames, name)
+	}
+}
+
+// resolveVoters returns named, or all of k for a record that names no voters.
+func (k *knownNodes) resolveVoters(named record.Voters) record.Voters {
+	if !named.IsEmpty() {
+		return named
+	}
+	slices.Sort(k.OriginNames)
+	slices.Sort(k.ServerNames)
+	return omitUnlistedWitnesses(record.Voters{OriginNames: k.OriginNames, ServerNames: k.ServerNames, WitnessNames: named.WitnessNames})
+}
+
+// listMissing returns those of names that are not in set.
+func listMissing(names []string, set map[string]bool) (missing []string) {
+	for _, name := range names {
+		if !set[name] {
+			missing = append(missing, name)
+		}
+	}
+	return missing
+}
+
+func countPresent(names []string, set map[string]bool) (count int) {
+	for _, name := range names {
+		count += countIf(set[name])
+	}
+	return count
 }
 
 func countIf(condition bool) int {

@@ -2,103 +2,111 @@ package witness
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
-	"unicode"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
 
-func TestSelectionSpansSitesAndRacksAndKeepsWitnesses(t *testing.T) {
-	candidates := []Candidate{
-		{Member: topology.Member{Location: topology.Location{Site: "ams"}, Name: "origin", IsOrigin: true}},
-		{Member: topology.Member{Location: topology.Location{Site: "cloud", Rack: "0"}, Name: "a-pod"}, IsEphemeral: true},
-	}
-	require.Equal(t, []string{"a-pod", "origin"}, SelectNames(nil, candidates))
+func listCandidates(rackSize int) []Candidate {
+	candidates := []Candidate{{Member: topology.Member{Location: topology.Location{Site: "ams"}, Name: "origin", IsOrigin: true}, IsAvailable: true}}
 	for _, site := range []string{"ams", "fra", "lon"} {
-		for index := range 4 {
-			candidates = append(candidates, Candidate{Member: topology.Member{Location: topology.Location{Site: site, Rack: fmt.Sprint("r", index/2)}, Name: fmt.Sprint(site, index)}})
+		for index := range 2 * rackSize {
+			location := topology.Location{Site: site, Rack: fmt.Sprint("r", index/rackSize)}
+			candidates = append(candidates, Candidate{Member: topology.Member{Location: location, Name: fmt.Sprint(site, index)}, IsAvailable: true})
 		}
 	}
-	require.Equal(t, []string{"ams0", "fra0", "fra2", "lon0", "origin"}, SelectNames(nil, candidates))
+	return candidates
+}
 
-	previous := []string{"ams3", "fra1", "lon1", "lon3", "origin"}
-	require.Equal(t, previous, SelectNames(previous, candidates))
-	candidates = slices.DeleteFunc(candidates, func(candidate Candidate) bool { return candidate.Name == "fra1" })
-	require.Equal(t, []string{"ams3", "fra0", "lon1", "lon3", "origin"}, SelectNames(previous, candidates))
+func TestSelectionSpansSitesAndRacksAndKeepsWitnesses(t *testing.T) {
+	candidates := listCandidates(2)
+	require.Equal(t, []string{"ams0", "fra0", "fra2", "lon0", "origin"}, SelectVoters(record.Voters{}, candidates).WitnessNames)
+
+	previous := record.Voters{WitnessNames: []string{"ams3", "fra1", "lon1", "lon3", "origin"}}
+	require.Equal(t, previous.WitnessNames, SelectVoters(previous, candidates).WitnessNames)
+	candidates[slices.IndexFunc(candidates, func(candidate Candidate) bool { return candidate.Name == "fra1" })].IsAvailable = false
+	actual := SelectVoters(previous, candidates)
+	require.Equal(t, []string{"ams3", "fra0", "lon1", "lon3", "origin"}, actual.WitnessNames)
+	require.Contains(t, actual.ServerNames, "fra1")
+
+	for index := range candidates[1:] {
+		candidates[1+index].IsAvailable = false
+	}
+	require.Empty(t, SelectVoters(previous, candidates).WitnessNames)
+}
+
+func TestVotersOfALargeFleetSpanItsRacksAndAreAvailable(t *testing.T) {
+	candidates := listCandidates(40)
+	first := SelectVoters(record.Voters{}, candidates)
+	require.Len(t, first.ServerNames, record.MaxVoterCount)
+	rackCounts := map[topology.Location]int{}
+	for _, candidate := range candidates[1:] {
+		rackCounts[candidate.Location] += countIf(first.HasName(candidate.Name))
+	}
+	for location, count := range rackCounts {
+		require.GreaterOrEqual(t, count, record.MaxVoterCount/len(rackCounts), location)
+	}
+	require.Equal(t, first, SelectVoters(first, candidates))
+
+	for index := range candidates {
+		candidates[index].IsAvailable = candidates[index].Site == "ams"
+	}
+	require.Equal(t, "ams", slices.Max(SelectVoters(first, candidates).ServerNames)[:3])
 }
 
 func TestCopies(t *testing.T) {
+	voters := record.Voters{OriginNames: []string{"origin"}, ServerNames: []string{"a", "b", "c", "x"}, WitnessNames: []string{"a", "b", "origin"}}
 	for name, test := range map[string]struct {
-		stored, awaited []string
-		expected        bool
+		stored, awaited, exited []string
+		expected                bool
 	}{
-		"no node":                     {},
-		"a majority of the witnesses": {stored: []string{"a", "b"}, awaited: []string{"c", "x"}, expected: true},
-		"a minority of them":          {stored: []string{"a", "x", "y"}, awaited: []string{"b"}},
-		"every reachable node":        {stored: []string{"x"}, expected: true},
+		"no node":                                {},
+		"a majority of the witnesses":            {stored: []string{"a", "b"}, awaited: []string{"c", "origin"}, expected: true},
+		"a minority of them":                     {stored: []string{"a", "c", "x"}, awaited: []string{"b"}},
+		"the origin and one server":              {stored: []string{"origin", "x"}, expected: true},
+		"a minority of the servers":              {stored: []string{"a"}, exited: []string{"origin", "b", "c", "x"}},
+		"the origin, while a server is silent":   {stored: []string{"origin"}, exited: []string{"a", "b", "c"}},
+		"the origin, after every server exited":  {stored: []string{"origin"}, exited: []string{"a", "b", "c", "x"}, expected: true},
+		"no witness, while one is silent":        {stored: []string{"c", "x"}, exited: []string{"a", "b"}},
+		"no witness, after every witness exited": {stored: []string{"c", "x"}, exited: []string{"a", "b", "origin"}, expected: true},
+		"nodes that no record has named":         {stored: []string{"new", "newer"}, exited: []string{"a", "b", "c", "x", "origin"}},
 	} {
-		copies := Copies{WitnessNames: []string{"a", "b", "c"}}
-		for _, node := range slices.Concat(test.stored, test.awaited) {
-			copies.AddNode(Holder{Name: node, HasStored: slices.Contains(test.stored, node), IsReachable: true})
+		copies := NewCopies(record.State{Voters: voters})
+		for _, node := range slices.Concat(test.stored, test.awaited, test.exited) {
+			hasExited := slices.Contains(test.exited, node)
+			copies.AddNode(Holder{Name: node, IsOrigin: node == "origin", HasStored: slices.Contains(test.stored, node), IsReachable: !hasExited, HasExited: hasExited})
 		}
 		require.Equal(t, test.expected, copies.IsComplete() && copies.CheckDurable() == nil, name)
 	}
 }
 
-// Each node has stored a record, has exited without it, or is cut off. Later it is absent, or answers with or without a restart.
-// The layouts consist of origins (o), servers (s), ephemeral servers (e), and origins (O) and servers (S) whose exit is a departure.
-func TestResumptionFindsEveryConfirmedRecord(t *testing.T) {
-	const stateCount = 9
-	for _, layout := range append(listLayouts("oOsSe", 4), "ossss", "OSSSe") {
-		resumedCount, caseCount := 0, int(math.Pow(stateCount, float64(len(layout))))
-		poll := Poll{Nodes: make([]Node, len(layout)), IsMembershipCurrent: true} // as on the only member with an intact disk
-		for states := range caseCount {
-			var copies Copies
-			isFound, remaining := false, states
-			for index, kind := range layout {
-				before, after := remaining%3, remaining%stateCount/3
-				holder := Holder{IsOrigin: kind == 'o' || kind == 'O', IsEphemeral: kind == 'e', HasStored: before == 0, HasExited: before == 1}
-				copies.AddNode(holder)
-				poll.Nodes[index] = Node{
-					IsOrigin: holder.IsOrigin, IsEphemeral: holder.IsEphemeral, IsOptional: holder.IsEphemeral || holder.HasExited && unicode.IsUpper(kind),
-					HasAnswered: after > 0, IsContinuous: after == 2 && !holder.HasExited,
-				}
-				isFound, remaining = isFound || holder.HasStored && after > 0, remaining/stateCount
-			}
-			if isFound && resumedCount > caseCount/10 || copies.CheckDurable() != nil || poll.CheckResumption(false) != nil {
-				continue
-			}
-			if resumedCount++; !isFound {
-				require.FailNow(t, "a confirmed record is lost", "%s: %+v, then %+v", layout, copies, poll)
-			}
-		}
-		require.Greater(t, resumedCount, caseCount/10, layout)
-	}
+func TestHalfOfTheWitnessesDoNotCompleteACommand(t *testing.T) {
+	copies := NewCopies(record.State{Voters: record.Voters{WitnessNames: []string{"a", "b"}}})
+	copies.AddNode(Holder{Name: "a", IsReachable: true, HasStored: true})
+	copies.AddNode(Holder{Name: "b", IsReachable: true})
+	require.False(t, copies.IsComplete())
 }
 
-// listLayouts returns every multiset of nodeCount characters of kinds.
-func listLayouts(kinds string, nodeCount int) (layouts []string) {
-	if nodeCount == 0 {
-		return []string{""}
-	}
-	for index, kind := range kinds {
-		for _, suffix := range listLayouts(kinds[index:], nodeCount-1) {
-			layouts = append(layouts, string(kind)+suffix)
-		}
-	}
-	return layouts
+func TestEphemeralServersConfirmNothing(t *testing.T) {
+	copies := NewCopies(record.State{})
+	copies.AddNode(Holder{Name: "pod", IsEphemeral: true, HasStored: true})
+	require.ErrorContains(t, copies.CheckDurable(), "only ephemeral servers")
+	copies.AddNode(Holder{Name: "origin", IsOrigin: true, HasExited: true})
+	require.ErrorContains(t, copies.CheckDurable(), "no origin has stored it")
 }
 
-func TestEphemeralCopySufficesOnlyIfEveryLastingNodeHasExited(t *testing.T) {
-	for origin, expected := range map[Holder]bool{{IsOrigin: true}: false, {IsOrigin: true, HasExited: true}: true, {IsOrigin: true, HasStored: true}: true} {
-		var copies Copies
-		for _, node := range []Holder{origin, {HasExited: true}, {IsEphemeral: true, HasStored: true}, {IsEphemeral: true}, {IsEphemeral: true}} {
-			copies.AddNode(node)
-		}
-		require.Equal(t, expected, copies.CheckDurable() == nil, "%+v", origin)
+func TestNewVotersCountOnlyOnceTheirPredecessorsHaveStoredTheChange(t *testing.T) {
+	next := record.State{Position: record.Position{Sequence: 2}, Voters: record.Voters{OriginNames: []string{"old"}}}
+	ReplaceVoters(&next, record.Voters{OriginNames: []string{"new", "old"}})
+	for _, hasOldStoredVoters := range []bool{false, true} {
+		copies := NewCopies(next)
+		copies.AddNode(Holder{Name: "new", IsOrigin: true, HasStored: true, HasStoredVoters: true})
+		copies.AddNode(Holder{Name: "old", IsOrigin: true, HasStoredVoters: hasOldStoredVoters})
+		require.Equal(t, hasOldStoredVoters, copies.CheckDurable() == nil)
+		require.Equal(t, hasOldStoredVoters, copies.CanReplaceVoters())
 	}
 }

@@ -71,14 +71,19 @@ type State struct {
 	Trackers TrackerGroup
 	// CordonedNames are the servers that activate only rollbacks, distinct and in ascending order.
 	CordonedNames []string
-	// WitnessNames are the nodes that confirm the record, distinct and in ascending order. It is empty before version 5.
-	WitnessNames []string
+	Voters        Voters
+	// PreviousVoters are those that the record at VotersPosition has replaced. Both are
+	// zero once a command has found that a quorum of those has stored that record.
+	PreviousVoters Voters
+	VotersPosition Position
 	// SettingsPosition is that of the last record that changed Limits or CordonedNames. In version 4 it is Position, and earlier zero.
 	SettingsPosition Position
 	// SelectedHistoryID is that of the history that the last recovery of several has selected, or zero.
 	SelectedHistoryID HistoryID
 	// RecoveryApproval is the authority's signature of the last recovery, if that needed one. It is immutable.
 	RecoveryApproval []byte
+	// IsRecoveryAccepted is set once a command has found that half of the servers have stored the last recovery.
+	IsRecoveryAccepted bool
 	// RevocationList is a concatenation of DER X.509 lists that the fleet authority
 	// signed. Each record carries its predecessor's forward.
 	RevocationList []byte
@@ -103,7 +108,7 @@ func (s State) Clone() State {
 		channels[name] = channel.clone()
 	}
 	s.Channels, s.Names, s.RevocationList = channels, slices.Clone(s.Names), slices.Clone(s.RevocationList)
-	s.WitnessNames, s.RemovedNames = slices.Clone(s.WitnessNames), slices.Clone(s.RemovedNames)
+	s.RemovedNames = slices.Clone(s.RemovedNames)
 	s.Trackers.Addresses, s.CordonedNames = slices.Clone(s.Trackers.Addresses), slices.Clone(s.CordonedNames)
 	return s
 }

@@ -72,7 +72,8 @@ func (s State) validateFleet() error {
 		s.Trackers.validate(),
 		s.Lineage.validate(s.Position),
 		validateCordons(s.CordonedNames),
-		validateWitnesses(s.WitnessNames),
+		s.Voters.validate(),
+		s.PreviousVoters.validate(),
 		validateRemovedNames(s.RemovedNames),
 	}
 	if s.FleetName != "" {

@@ -11,6 +11,7 @@ package trackerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	recordpb "rackswarm/internal/format/record/recordpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -215,10 +216,13 @@ type Head struct {
 	IsMinority bool `protobuf:"varint,8,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
 	// Describe the other histories to an operator.
 	Warnings []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	// The witnesses that the next record should name.
-	WitnessNames  []string `protobuf:"bytes,30,rep,name=witness_names,json=witnessNames,proto3" json:"witness_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The voters that a recovery should name, and also any other child of the newest record if can_replace_voters is set.
+	Voters           *recordpb.Voters `protobuf:"bytes,31,opt,name=voters,proto3" json:"voters,omitempty"`
+	CanReplaceVoters bool             `protobuf:"varint,32,opt,name=can_replace_voters,json=canReplaceVoters,proto3" json:"can_replace_voters,omitempty"`
+	// A child of the newest record, other than a recovery, should have is_recovery_accepted.
+	IsRecoveryAccepted bool `protobuf:"varint,33,opt,name=is_recovery_accepted,json=isRecoveryAccepted,proto3" json:"is_recovery_accepted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -314,11 +318,25 @@ func (x *Head) GetWarnings() []string {
 	return nil
 }
 
-func (x *Head) GetWitnessNames() []string {
+func (x *Head) GetVoters() *recordpb.Voters {
 	if x != nil {
-		return x.WitnessNames
+		return x.Voters
 	}
 	return nil
+}
+
+func (x *Head) GetCanReplaceVoters() bool {
+	if x != nil {
+		return x.CanReplaceVoters
+	}
+	return false
+}
+
+func (x *Head) GetIsRecoveryAccepted() bool {
+	if x != nil {
+		return x.IsRecoveryAccepted
+	}
+	return false
 }
 
 // Process identifies a tracker process.
@@ -639,7 +657,7 @@ var File_internal_format_trackerpb_command_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/command.proto\x12\x14rackswarm.tracker.v1\x1a%internal/format/trackerpb/group.proto\x1a'internal/format/trackerpb/tracker.proto\"\x83\x02\n" +
+	"'internal/format/trackerpb/command.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/voters.proto\x1a%internal/format/trackerpb/group.proto\x1a'internal/format/trackerpb/tracker.proto\"\x83\x02\n" +
 	"\vHeadRequest\x12O\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2-.rackswarm.tracker.v1.HeadRequest.ConsistencyR\vconsistency\x12'\n" +
 	"\x0ftracker_address\x18\x02 \x01(\tR\x0etrackerAddress\x12\x1f\n" +
@@ -652,7 +670,7 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x06Origin\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x9e\x03\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x94\x04\n" +
 	"\x04Head\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1c.rackswarm.tracker.v1.OriginR\aorigins\x12!\n" +
@@ -663,8 +681,10 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x0fstray_envelopes\x18\a \x03(\fR\x0estrayEnvelopes\x12\x1f\n" +
 	"\vis_minority\x18\b \x01(\bR\n" +
 	"isMinority\x12\x1a\n" +
-	"\bwarnings\x18\t \x03(\tR\bwarnings\x12#\n" +
-	"\rwitness_names\x18\x1e \x03(\tR\fwitnessNames\"\x19\n" +
+	"\bwarnings\x18\t \x03(\tR\bwarnings\x123\n" +
+	"\x06voters\x18\x1f \x01(\v2\x1b.rackswarm.record.v1.VotersR\x06voters\x12,\n" +
+	"\x12can_replace_voters\x18  \x01(\bR\x10canReplaceVoters\x120\n" +
+	"\x14is_recovery_accepted\x18! \x01(\bR\x12isRecoveryAcceptedJ\x04\b\x1e\x10\x1f\"\x19\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
 	"\fProbeRequest\x12\x18\n" +
@@ -713,18 +733,20 @@ var file_internal_format_trackerpb_command_proto_goTypes = []any{
 	(*SubmitResponse)(nil),       // 8: rackswarm.tracker.v1.SubmitResponse
 	(*Member)(nil),               // 9: rackswarm.tracker.v1.Member
 	(*GroupStatus)(nil),          // 10: rackswarm.tracker.v1.GroupStatus
+	(*recordpb.Voters)(nil),      // 11: rackswarm.record.v1.Voters
 }
 var file_internal_format_trackerpb_command_proto_depIdxs = []int32{
 	0,  // 0: rackswarm.tracker.v1.HeadRequest.consistency:type_name -> rackswarm.tracker.v1.HeadRequest.Consistency
 	9,  // 1: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
 	10, // 3: rackswarm.tracker.v1.Head.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	3,  // 4: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 4: rackswarm.tracker.v1.Head.voters:type_name -> rackswarm.record.v1.Voters
+	3,  // 5: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_command_proto_init() }

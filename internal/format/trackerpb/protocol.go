@@ -97,11 +97,6 @@ func (x *Member) ToTopologyMember() topology.Member {
 // IsEphemeral reports whether the entry is that of a node that expires, or its tombstone.
 func (x *Member) IsEphemeral() bool { return x.GetExpireAfterMilliseconds() > 0 }
 
-// HasDepartedBy reports whether the node has shut down cleanly, with no record above position.
-func (x *Member) HasDepartedBy(position record.Position) bool {
-	return x.GetHasDeparted() && record.DecodePosition(x.GetDeparturePosition()).Compare(position) <= 0
-}
-
 // GetExpireAfter returns the silence after which a tracker removes an ephemeral node.
 func (x *Member) GetExpireAfter() time.Duration {
 	return time.Duration(x.GetExpireAfterMilliseconds()) * time.Millisecond

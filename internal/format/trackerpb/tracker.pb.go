@@ -382,6 +382,8 @@ type Inventory struct {
 	RecordPosition *recordpb.Position `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	// The XOR of the hashes of the entries in the node's membership table.
 	MembershipDigest uint64 `protobuf:"fixed64,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
+	// Of the newest record that it has received, while it cannot store records.
+	UnstoredPosition *recordpb.Position `protobuf:"bytes,30,opt,name=unstored_position,json=unstoredPosition,proto3" json:"unstored_position,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *Inventory) GetMembershipDigest() uint64 {
 	return 0
 }
 
+func (x *Inventory) GetUnstoredPosition() *recordpb.Position {
+	if x != nil {
+		return x.UnstoredPosition
+	}
+	return nil
+}
+
 // Hello identifies a node.
 type Hello struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -441,11 +450,11 @@ type Hello struct {
 	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
 	// Its --fleet flag, or empty.
 	PinnedFleetName string `protobuf:"bytes,40,opt,name=pinned_fleet_name,json=pinnedFleetName,proto3" json:"pinned_fleet_name,omitempty"`
-	// Its disk was empty, and no record has been confirmed since. It may have copied an old one from a peer.
+	// Its disk was empty, and no working group has confirmed a record since. It may have copied an old one from a peer.
 	HasLostDisk bool `protobuf:"varint,7,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
-	// Its records are from a backup, or the newest is damaged, and no record has been confirmed since.
+	// Its records are from a backup, or the newest is damaged, and no working group has confirmed a record since.
 	HasStaleDisk bool `protobuf:"varint,8,opt,name=has_stale_disk,json=hasStaleDisk,proto3" json:"has_stale_disk,omitempty"`
-	// The process has caught up with a tracker whose settings had is_group_working.
+	// The process has caught up with a tracker whose settings had is_group_working, and can store records.
 	IsContinuous bool `protobuf:"varint,30,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
 	// The node reads TrackerMessage.record_patch.
 	AcceptsPatches              bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
@@ -1456,10 +1465,11 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\amembers\"I\n" +
 	"\bTopology\x12=\n" +
 	"\n" +
-	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x80\x01\n" +
+	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\xcc\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xce\x03\n" +
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12J\n" +
+	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\xce\x03\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1598,36 +1608,37 @@ var file_internal_format_trackerpb_tracker_proto_depIdxs = []int32{
 	1,  // 1: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
 	19, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
-	1,  // 4: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
-	6,  // 5: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
-	5,  // 6: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	20, // 7: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	21, // 8: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	22, // 9: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
-	3,  // 10: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	8,  // 11: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
-	20, // 12: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
-	4,  // 13: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
-	9,  // 14: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
-	3,  // 15: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	19, // 16: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
-	23, // 17: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
-	19, // 18: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
-	19, // 19: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
-	0,  // 20: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	3,  // 21: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 22: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	20, // 23: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	21, // 24: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	3,  // 25: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	17, // 26: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	24, // 27: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	25, // 28: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 4: rackswarm.tracker.v1.Inventory.unstored_position:type_name -> rackswarm.record.v1.Position
+	1,  // 5: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
+	6,  // 6: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
+	5,  // 7: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
+	20, // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	21, // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	22, // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	3,  // 11: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	8,  // 12: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
+	20, // 13: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
+	4,  // 14: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
+	9,  // 15: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
+	3,  // 16: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	19, // 17: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	23, // 18: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
+	19, // 19: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
+	19, // 20: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
+	0,  // 21: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
+	3,  // 22: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 23: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	20, // 24: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	21, // 25: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 26: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	17, // 27: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	24, // 28: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	25, // 29: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_tracker_proto_init() }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/witness"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/support/wakeup"
@@ -43,8 +44,16 @@ func (g *gossip) catchUp(ctx context.Context) {
 		g.waitForRecord(ctx)
 		g.waitForEvidence(ctx, g.session.WatchRecordConfirmed())
 	}
-	if ctx.Err() == nil {
-		close(g.recordConfirmed)
+	if ctx.Err() != nil {
+		return
+	}
+	close(g.recordConfirmed)
+	// Peers do not end the loss of a disk: a later poll would count this node as a holder of what they lack.
+	select {
+	case <-g.session.WatchGroupConfirmed():
+	case <-ctx.Done():
+	}
+	if wakeup.IsClosed(g.session.WatchGroupConfirmed()) {
 		g.continuity.MarkConfirmed()
 	}
 }
@@ -58,8 +67,8 @@ func (g *gossip) waitForRecord(ctx context.Context) {
 	}
 }
 
-// waitForEvidence returns once trackerAnswer is closed, or the ledger includes the records that a majority of the
-// servers have had since this process started. A peer that has caught up does not suffice, since it may have been cut off since.
+// waitForEvidence returns once trackerAnswer is closed, or the ledger includes the records that a quorum of the
+// voters have had since this process started. A peer that has caught up does not suffice, since it may have been cut off since.
 func (g *gossip) waitForEvidence(ctx context.Context, trackerAnswer <-chan struct{}) (hasRecord bool) {
 	// A tracker's answer ends the round in progress.
 	roundContext, cancel := context.WithCancel(ctx)
@@ -82,8 +91,8 @@ func (g *gossip) waitForEvidence(ctx context.Context, trackerAnswer <-chan struc
 		if answerCount > 0 {
 			answeredRoundCount++
 		}
-		if count := g.countAnswers(); count.hasMajority() && (hasCaughtUpAnswer || answeredRoundCount >= coldStartRoundCount) {
-			return count.hasRecord
+		if poll := g.buildPoll(); poll.CheckQuorum() == nil && (hasCaughtUpAnswer || answeredRoundCount >= coldStartRoundCount) {
+			return poll.Newest.Position != record.Position{}
 		}
 		if delay = catchUpDelay; answerCount == 0 || answeredRoundCount > 2*coldStartRoundCount {
 			delay = gossipInterval
@@ -96,41 +105,31 @@ func (g *gossip) waitForEvidence(ctx context.Context, trackerAnswer <-chan struc
 	return wakeup.IsClosed(g.session.WatchRecordConfirmed())
 }
 
-// answerTally describes the servers, this node included, that have answered since the process started.
-type answerTally struct {
-	poll        witness.Poll
-	serverCount int
-	// missing are those that have not answered from an intact disk. Without hasRecord, any disk is intact.
-	missing   []topology.Member
-	hasRecord bool
-}
-
-func (c answerTally) countIntact() int { return c.serverCount - len(c.missing) }
-
-func (c answerTally) hasMajority() bool {
-	return c.serverCount == 0 || c.poll.CheckServerMajority() == nil
-}
-
-func (g *gossip) countAnswers() answerTally {
-	count := answerTally{hasRecord: g.ledger.GetNewest() != nil}
+// buildPoll describes the nodes, this one included, that have answered since the process started.
+func (g *gossip) buildPoll() witness.Poll {
+	var poll witness.Poll
 	for _, member := range g.peers.getFleet().ListMembers() {
 		found := g.merged.findAnswer(member.Name)
 		if g.peers.isSelf(member) {
 			found = answer{answeredAt: g.startedAt, hasLostDisk: g.continuity.HasStartedStale || g.continuity.HasStartedEmpty && !g.wasFleetNew(g.session.CountEmptyNodes())}
 		}
-		// A silent ephemeral server is not optional: this node may be the one that is cut off.
-		node := witness.Node{
-			Name: member.Name, IsOrigin: member.IsOrigin, IsOptional: g.session.HasDeparted(member.Name),
-			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk && count.hasRecord, IsContinuous: found.isCaughtUp,
-		}
-		if count.poll.Nodes = append(count.poll.Nodes, node); member.IsOrigin {
-			continue
-		}
-		if count.serverCount++; !node.HasAnswered || node.HasLostRecords {
-			count.missing = append(count.missing, member)
+		poll.Nodes = append(poll.Nodes, witness.Node{
+			Name: member.Name, IsOrigin: member.IsOrigin, IsEphemeral: g.session.IsEphemeral(member.Name),
+			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk, IsContinuous: found.isCaughtUp,
+		})
+	}
+	poll.Newest = g.ledger.GetNewest().GetState() // Read last: it includes the records of every answer.
+	return poll
+}
+
+// listAwaitedPeers returns the peers whose answers poll lacks.
+func (g *gossip) listAwaitedPeers(poll witness.Poll) (peers []topology.Member) {
+	for _, name := range poll.ListAwaited() {
+		if peer, isKnown := g.peers.getFleet().FindMember(name); isKnown && !g.peers.isSelf(peer) {
+			peers = append(peers, peer)
 		}
 	}
-	return count
+	return peers
 }
 
 // explainCatchUp says what a node that has not caught up is waiting for.
@@ -138,9 +137,10 @@ func (g *gossip) explainCatchUp() string {
 	if g.peers.isAlone() {
 		return reasonCatchingUp + ", and the node knows no peer"
 	}
-	count := g.countAnswers()
-	return fmt.Sprintf("%s; without a tracker a majority of the servers must run, and %d of %d have answered from an intact disk",
-		reasonCatchingUp, count.countIntact(), count.serverCount)
+	if err := g.buildPoll().CheckQuorum(); err != nil {
+		return fmt.Sprintf("%s; without a tracker, %v", reasonCatchingUp, err)
+	}
+	return reasonCatchingUp
 }
 
 // runCatchUpRound asks rack peers first, since their answers may include those of other racks.
@@ -148,19 +148,19 @@ func (g *gossip) runCatchUpRound(ctx context.Context) (answerCount int, hasCaugh
 	if address := g.lastCaller.Load(); address != nil && g.peers.isAlone() {
 		g.exchangeRecords(ctx, topology.Member{Address: *address})
 	}
-	rackPeers, remotePeers := g.peers.selectCatchUpSample(g.ledger.GetNewest().GetState().WitnessNames)
+	rackPeers, remotePeers := g.peers.selectCatchUpSample(g.ledger.GetNewest().GetState().Voters.WitnessNames)
 	answerCount, hasCaughtUpAnswer = g.exchangeWithAll(ctx, rackPeers)
-	for count := g.countAnswers(); !hasCaughtUpAnswer || !count.hasMajority(); {
-		// A running fleet collects no answers to pass on, so the node asks the servers itself while that adds any.
-		missing := slices.DeleteFunc(slices.Clone(count.missing), func(peer topology.Member) bool { return g.peers.isSelf(peer) || slices.Contains(remotePeers, peer) })
+	for poll := g.buildPoll(); !hasCaughtUpAnswer || poll.CheckQuorum() != nil; {
+		// A running fleet collects no answers to pass on, so the node asks the voters itself while that adds any.
+		awaited := g.listAwaitedPeers(poll)
+		previousCount, missing := len(awaited), slices.DeleteFunc(awaited, func(peer topology.Member) bool { return slices.Contains(remotePeers, peer) })
 		missingCount := 1
 		if hasCaughtUpAnswer {
 			missingCount = maxDirectRequestCount
 		}
 		addedCount, isCaughtUp := g.exchangeWithAll(ctx, append(remotePeers, samplePeers(missing, missingCount)...))
 		answerCount, hasCaughtUpAnswer, remotePeers = answerCount+addedCount, hasCaughtUpAnswer || isCaughtUp, nil
-		previousCount := count.countIntact()
-		if count = g.countAnswers(); !hasCaughtUpAnswer || count.countIntact() <= previousCount {
+		if poll = g.buildPoll(); !hasCaughtUpAnswer || len(g.listAwaitedPeers(poll)) >= previousCount {
 			break
 		}
 	}
@@ -191,11 +191,11 @@ func (g *gossip) wasFleetNew(emptyNodeCount int) bool {
 }
 
 func (g *gossip) hasLostDisk() bool {
-	return g.continuity.HasStartedEmpty && !wakeup.IsClosed(g.recordConfirmed)
+	return g.continuity.HasStartedEmpty && !wakeup.IsClosed(g.session.WatchGroupConfirmed())
 }
 
 func (g *gossip) hasStaleDisk() bool {
-	return g.continuity.HasStartedStale && !wakeup.IsClosed(g.recordConfirmed)
+	return g.continuity.HasStartedStale && !wakeup.IsClosed(g.session.WatchGroupConfirmed())
 }
 
 // isCaughtUp is false for a server while its first record is not confirmed. An origin activates nothing, and stays ready.

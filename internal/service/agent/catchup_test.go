@@ -74,11 +74,11 @@ func TestRelayedAnswerFromBeforeTheStartDoesNotCount(t *testing.T) {
 		collectAnswers(relay, "r2:0")
 		restarted.startedAt = time.Now()
 		collectAnswers(restarted, "r1:0")
-		require.False(t, restarted.countAnswers().hasMajority())
+		require.Error(t, restarted.buildPoll().CheckQuorum())
 
 		collectAnswers(relay, "r2:0")
 		collectAnswers(restarted, "r1:0")
-		require.True(t, restarted.countAnswers().hasMajority())
+		require.NoError(t, restarted.buildPoll().CheckQuorum())
 	})
 }
 
@@ -109,20 +109,30 @@ func TestNodeWithoutARecordDoesNotFollowTheHostThatItCallsInAnotherFleet(t *test
 	require.Nil(t, caller.ledger.GetNewest())
 }
 
-func TestLostDiskIsRememberedUntilARecordIsConfirmed(t *testing.T) {
-	session := fakeSession{caughtUp: make(chan struct{})}
-	session.recordConfirmed = session.caughtUp
-	close(session.caughtUp)
-	network := newTestNetwork(t, 1, 1, session)
-	startProcess := func() *gossip {
-		node := network.nodes["r0:0"]
-		return newGossip(node.ledger, session, node.peers, node.logger)
-	}
-	require.True(t, startProcess().hasLostDisk())
-	network.giveRecord("r0:0", 1)
-	require.True(t, startProcess().hasLostDisk())
-	startProcess().catchUp(t.Context())
-	require.False(t, startProcess().hasLostDisk())
+func TestLostDiskIsRememberedUntilAWorkingGroupConfirmsARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 1, 1, fakeSession{})
+		// The process catches up at once, as it would with its peers.
+		startProcess := func() (node *gossip, groupConfirmed chan struct{}) {
+			session := fakeSession{caughtUp: make(chan struct{}), groupConfirmed: make(chan struct{})}
+			session.recordConfirmed = session.caughtUp
+			close(session.caughtUp)
+			node = newGossip(network.nodes["r0:0"].ledger, session, network.nodes["r0:0"].peers, network.nodes["r0:0"].logger)
+			network.goroutines.Go(func() { node.catchUp(t.Context()) })
+			synctest.Wait()
+			return node, session.groupConfirmed
+		}
+		network.giveRecord("r0:0", 1)
+		startProcess()
+		node, groupConfirmed := startProcess()
+		require.True(t, node.isCaughtUp() && node.hasLostDisk())
+
+		close(groupConfirmed)
+		synctest.Wait()
+		require.False(t, node.hasLostDisk())
+		node, _ = startProcess()
+		require.False(t, node.hasLostDisk())
+	})
 }
 
 func TestServersOfANewFleetConfirmItsFirstRecordWithoutATracker(t *testing.T) {

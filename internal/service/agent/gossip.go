@@ -45,9 +45,10 @@ const (
 type trackerSession interface {
 	WatchCaughtUp() <-chan struct{}
 	WatchRecordConfirmed() <-chan struct{}
+	WatchGroupConfirmed() <-chan struct{}
 	IsConnected() bool
 	CountEmptyNodes() int
-	HasDeparted(name string) bool
+	IsEphemeral(name string) bool
 	ListFleetTrackerAddresses() []string
 }
 
@@ -89,7 +90,7 @@ func (g *gossip) run(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	changed := g.ledger.WatchChanges()
-	isRestartedWitness := slices.Contains(g.ledger.GetNewest().GetState().WitnessNames, g.peers.selfName)
+	isRestartedWitness := slices.Contains(g.ledger.GetNewest().GetState().Voters.WitnessNames, g.peers.selfName)
 	timer := time.NewTimer(addJitter(gossipInterval))
 	defer timer.Stop()
 	for {

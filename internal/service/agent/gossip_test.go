@@ -26,15 +26,17 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type fakeSession struct {
 	caughtUp         chan struct{}
 	recordConfirmed  chan struct{}
+	groupConfirmed   chan struct{}
 	isConnected      bool
 	trackerAddresses []string
 	emptyNodeCount   int
 }
 
 func (s fakeSession) WatchCaughtUp() <-chan struct{}        { return s.caughtUp }
-func (fakeSession) HasDeparted(string) bool                 { return false }
+func (fakeSession) IsEphemeral(string) bool                 { return false }
 func (s fakeSession) IsConnected() bool                     { return s.isConnected }
 func (s fakeSession) WatchRecordConfirmed() <-chan struct{} { return s.recordConfirmed }
+func (s fakeSession) WatchGroupConfirmed() <-chan struct{}  { return s.groupConfirmed }
 func (s fakeSession) ListFleetTrackerAddresses() []string   { return s.trackerAddresses }
 
 func (s fakeSession) CountEmptyNodes() int { return s.emptyNodeCount }
@@ -201,7 +203,7 @@ func TestColdStartNeedsAMajorityOfTheServers(t *testing.T) {
 		for name, node := range network.nodes {
 			require.False(t, node.isCaughtUp(), name)
 		}
-		require.Contains(t, network.nodes["r1:0"].explainCatchUp(), "a majority of the servers must run, and 5 of 12 have answered")
+		require.Contains(t, network.nodes["r1:0"].explainCatchUp(), "only 5 of 12 servers have answered from an intact disk")
 
 		runningCount.Store(7)
 		<-network.nodes["r6:0"].caughtUp
@@ -209,10 +211,12 @@ func TestColdStartNeedsAMajorityOfTheServers(t *testing.T) {
 	})
 }
 
-func TestColdStartOfOneRackNeedsNoOrigin(t *testing.T) {
+// An origin alone may have confirmed a command while every server was stopped.
+func TestColdStartOfEveryServerAwaitsTheOrigins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, 2, 3, fakeSession{})
-		network.isCut = func(a, b topology.Location) bool { return a != b }
+		var isHealed atomic.Bool
+		network.isCut = func(a, b topology.Location) bool { return a != b && !isHealed.Load() }
 		members := slices.Clone(network.nodes["r0:0"].peers.getFleet().ListMembers())
 		for index := range members {
 			members[index].IsOrigin = members[index].Rack == "r1"
@@ -221,10 +225,15 @@ func TestColdStartOfOneRackNeedsNoOrigin(t *testing.T) {
 			node.peers.setFleet(topology.NewFleet(members, nil))
 		}
 		network.giveRecord("r0:0", 1)
+		network.giveRecord("r1:0", 2)
 		network.startAll((*gossip).catchUp)
-		time.Sleep(time.Minute)
-		require.True(t, network.nodes["r0:2"].isCaughtUp())
-		network.requireSequence("r0:2", 1)
+		time.Sleep(time.Hour)
+		require.False(t, network.nodes["r0:2"].isCaughtUp())
+		require.Contains(t, network.nodes["r0:2"].explainCatchUp(), "have not answered: r1:0, r1:1, r1:2")
+
+		isHealed.Store(true)
+		<-network.nodes["r0:2"].recordConfirmed
+		network.requireSequence("r0:2", 2)
 	})
 }
 

@@ -33,7 +33,7 @@ func (d ledgerDisk) startProcess() *gossip {
 	confirmed := make(chan struct{})
 	close(confirmed)
 	peers := newPeerDirectory(topology.Member{Name: "a"}, func(*topology.Fleet) {})
-	return newGossip(ledger, fakeSession{caughtUp: confirmed, recordConfirmed: confirmed}, peers, slog.New(slog.DiscardHandler))
+	return newGossip(ledger, fakeSession{caughtUp: confirmed, recordConfirmed: confirmed, groupConfirmed: confirmed}, peers, slog.New(slog.DiscardHandler))
 }
 
 // storeRecord returns the path of the record's file.
@@ -61,15 +61,15 @@ func TestDamagedNewestRecordIsRememberedUntilARecordIsConfirmed(t *testing.T) {
 			require.NoError(t, os.Chtimes(firstPath, time.Time{}, time.Now().Add(-2*time.Hour)))
 			require.NoError(t, os.Chtimes(damagedPath, time.Time{}, time.Now().Add(-time.Hour)))
 			node = disk.startProcess()
-			require.True(t, node.hasStaleDisk())
+			require.True(t, node.continuity.HasStartedStale)
 
 			disk.storeRecord(node, 2) // from a peer that lacks record 3
 			node = disk.startProcess()
-			require.True(t, node.hasStaleDisk())
+			require.True(t, node.continuity.HasStartedStale)
 
 			disk.storeRecord(node, 3)
 			node.catchUp(t.Context())
-			require.False(t, disk.startProcess().hasStaleDisk())
+			require.False(t, disk.startProcess().continuity.HasStartedStale)
 		})
 	}
 }
@@ -107,9 +107,9 @@ func TestChownIsNoRestoreAndHidesNone(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	changeOwner()
-	require.True(t, disk.startProcess().hasStaleDisk())
-	require.True(t, disk.startProcess().hasStaleDisk())
+	require.True(t, disk.startProcess().continuity.HasStartedStale)
+	require.True(t, disk.startProcess().continuity.HasStartedStale)
 	disk.startProcess().catchUp(t.Context())
 	changeOwner()
-	require.False(t, disk.startProcess().hasStaleDisk())
+	require.False(t, disk.startProcess().continuity.HasStartedStale)
 }

@@ -114,7 +114,7 @@ func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bo
 	candidate.node, candidate.hasNewName = t.nodes[name], !isMember
 	candidate.node.witness.hasLostDisk = candidate.node.witness.hasLostDisk || candidate.hello.GetHasLostDisk()
 	candidate.node.witness.hasStaleDisk, candidate.node.witness.isContinuous = candidate.hello.GetHasStaleDisk(), candidate.hello.GetIsContinuous()
-	candidate.node.witness.hasExited = false
+	candidate.node.witness.hasConnected, candidate.node.witness.hasClosedSession = true, false
 	t.resolveDigest(candidate)
 	t.updateWitness(candidate)
 	t.reconcileNode(candidate.node, now)

@@ -60,7 +60,8 @@ func (t *Tracker) buildLocalHead(ctx context.Context) (*trackerpb.Head, error) {
 }
 
 func (t *Tracker) buildHead() *trackerpb.Head {
-	head := &trackerpb.Head{Envelope: t.ledger.GetNewest().GetEnvelope(), Group: t.buildGroupStatus()}
+	newest := t.ledger.GetNewest()
+	head := &trackerpb.Head{Envelope: newest.GetEnvelope(), Group: t.buildGroupStatus()}
 	conflicts := t.findConflicts()
 	head.ForkEnvelopes, head.StrayEnvelopes, head.IsMinority = listEnvelopes(conflicts.forks), listEnvelopes(conflicts.strays), conflicts.isMinority
 	for _, warning := range t.listWarnings() {
@@ -69,7 +70,10 @@ func (t *Tracker) buildHead() *trackerpb.Head {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	head.WitnessNames = t.selectWitnesses(now)
+	voters, canReplaceVoters := t.proposeVoters(newest, now)
+	head.Voters, head.CanReplaceVoters = record.EncodeVoters(voters), canReplaceVoters
+	state := newest.GetState()
+	head.IsRecoveryAccepted = !state.IsRecoveryAccepted && hasKeyFromBeforeRecovery(state) && t.checkRecoveryAccepted(state.Position) == nil
 	for entry, known := range t.iterateMembers() {
 		isReachable, details := known.isReachable(now), known.lastReport.details
 		switch {
@@ -147,14 +151,11 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 	if err != nil {
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
-	if parent == nil && t.ledger.GetNewest() == nil {
-		t.offeredFirstRecord.Store(submitted)
-	}
 	isRecovery := submitted.State.Action == record.ActionRecoverGroup
 	if err := t.checkAnyNodeReachable(); err != nil && !request.GetSkipsQuorum() && !isRecovery {
 		return nil, newUnavailableError(cmp.Or(t.group.GetView().WriteError, fmt.Errorf("record %s waits for a quorum: %w", submitted.State.Position, err)))
 	}
-	if err := t.checkKeyIsCurrent(submitted); err != nil {
+	if err := t.checkKeyIsCurrent(parent, submitted); err != nil {
 		return nil, newUnavailableError(err)
 	}
 	if err := t.checkRecoveryBase(ctx, parent, submitted); err != nil {
@@ -208,6 +209,7 @@ func (t *Tracker) confirmQuorum(ctx context.Context, committed *record.Record) (
 		return nil, t.newGroupError()
 	}
 	t.confirmDisk()
+	t.reconcileRequests.Notify() // The nodes learn that the group works.
 	return &trackerpb.SubmitResponse{IsCommitted: true}, nil
 }
 

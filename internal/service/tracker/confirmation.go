@@ -36,7 +36,7 @@ func (t *Tracker) confirmSessions() (isComplete bool) {
 	}
 	confirmedCount := sort.Search(len(waiting), func(index int) bool {
 		isRecent := func(state witnessState) bool { return !state.answeredAt.Before(waiting[index].openedAt) }
-		return t.checkAnswers(view.PeerNodeCount, witness.Poll.CheckServerMajority, isRecent) != nil
+		return t.checkAnswers(view.PeerNodeCount, witness.Poll.CheckQuorum, isRecent) != nil
 	})
 	if confirmedCount > 0 {
 		t.confirmation.validAt = waiting[confirmedCount-1].openedAt

@@ -96,8 +96,34 @@ func TestDepartureProvesToAnEmptiedTrackerThatTheServerHasTheRecovery(t *testing
 		f.advance(time.Second)
 		f.restart(t.TempDir())
 		nodes[2].isContinuous = true
-		require.NoError(t, f.checkResumptionWith(nodes[2]))
+		require.Error(t, f.checkResumptionWith(nodes[2]))
 		next.Action = record.ActionPublish
-		require.NoError(t, f.checkKeyIsCurrent(&record.Record{State: next}))
+		require.NoError(t, f.checkKeyIsCurrent(recovery, &record.Record{State: next}))
+	})
+}
+
+func TestRecordRemembersThatARecoveryWasAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		nodes := f.startFleet(3)
+		next, err := record.DeriveChild(f.fleet.Operator, f.runCommand())
+		require.NoError(t, err)
+		next.Action, next.Position.Epoch = record.ActionRecoverGroup, 1
+		recovery, err := record.Sign(f.fleet.Operator, next)
+		require.NoError(t, err)
+		f.storeAdopted(recovery)
+		require.False(t, f.buildHead().GetIsRecoveryAccepted())
+		accepted := &record.Record{State: next}
+		accepted.State.Action, accepted.State.IsRecoveryAccepted = record.ActionConfirm, true
+		require.ErrorContains(t, f.checkKeyIsCurrent(recovery, accepted), "only 0 of 3 servers")
+		f.advance(time.Second)
+		require.True(t, f.buildHead().GetIsRecoveryAccepted())
+		require.NoError(t, f.checkKeyIsCurrent(recovery, accepted))
+
+		f.restart(t.TempDir())
+		require.Error(t, f.checkResumptionWith(nodes[2]))
+		next.Action = record.ActionPublish
+		require.ErrorContains(t, f.checkKeyIsCurrent(recovery, &record.Record{State: next}), "only 1 of 3 servers")
+		require.NoError(t, f.checkKeyIsCurrent(accepted, &record.Record{State: next}))
 	})
 }

@@ -52,6 +52,7 @@ func (t *Tracker) runSaver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		t.learnOwnAddress()
 		t.ledger.RetryStore()
 		t.confirmDisk()
 		t.mutex.Lock()

@@ -2,9 +2,11 @@ package tracker
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +29,8 @@ type fixture struct {
 	ownAddress string // at which a probe reaches the tracker; "production:7070" if empty
 	directory  string
 	peers      []*fakeNode // connected
+	// deadAddresses refuse connections.
+	deadAddresses []string
 }
 
 // fakeNode is the node side of the protocol.
@@ -49,6 +53,7 @@ type fakeNode struct {
 	isClosed           bool // by the tracker
 	settings           *trackerpb.Settings
 	envelope           []byte
+	receivedPosition   record.Position
 	receivedEntryCount int
 	uploadCount        int
 	recordUploadCount  int
@@ -68,6 +73,7 @@ func (f *fixture) restart(directory string) {
 	f.Tracker, err = New(Config{StateDirectory: directory, Credentials: f.fleet.Node, Ledger: ledger, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f.t, err)
 	f.directory, f.peers = directory, nil
+	f.isRefused = func(_ context.Context, address string) bool { return slices.Contains(f.deadAddresses, address) }
 }
 
 func newFakeNode(name, address string) *fakeNode {
@@ -94,6 +100,9 @@ func (n *fakeNode) buildReport() *trackerpb.NodeMessage {
 	inventory := &trackerpb.Inventory{MembershipDigest: n.table.GetDigest()}
 	if len(n.records) > 0 {
 		inventory.RecordPosition = record.EncodePosition(n.records[len(n.records)-1].State.Position)
+	}
+	if n.isDiskFull {
+		inventory.UnstoredPosition = record.EncodePosition(n.receivedPosition)
 	}
 	return &trackerpb.NodeMessage{Inventory: inventory, Details: n.details}
 }
@@ -146,7 +155,7 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 		require.NoError(f.t, err)
 		received, err := record.Verify(f.fleet.Node, peer.envelope)
 		require.NoError(f.t, err)
-		if !peer.isDiskFull && (len(peer.records) == 0 || received.Includes(peer.records[len(peer.records)-1])) {
+		if peer.receivedPosition = received.State.Position; !peer.isDiskFull && (len(peer.records) == 0 || received.Includes(peer.records[len(peer.records)-1])) {
 			peer.records = append(peer.records, received)
 		}
 	}

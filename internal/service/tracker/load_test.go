@@ -166,7 +166,7 @@ func TestCommandAndItsWitnessPassBlockedSessions(t *testing.T) {
 		f := newFixture(t)
 		witness := f.startFleet(2)[0]
 		f.sessionGate.Lock()
-		committed := f.submit(record.State{Action: record.ActionPause, WitnessNames: []string{witness.member.Name}})
+		committed := f.submit(record.State{Action: record.ActionPause, Voters: record.Voters{WitnessNames: []string{witness.member.Name}}})
 		f.exchangeMessages(witness)
 		require.NoError(t, f.waitForCopies(t.Context(), committed))
 		require.EqualValues(t, 2, f.buildHead().GetServerCount())

@@ -100,7 +100,8 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	if minDelay > maxStartupPassDelay && t.confirmation.validAt.IsZero() && now.Sub(t.startedAt) < maxUploadWaitTime {
 		return maxStartupPassDelay, maxStartupPassDelay
 	}
-	if isConfirmed && len(sources) == 0 && !hasContestedName && !hasPendingExpiry && t.batch.Version == t.replica.GetVersion() {
+	isGroupSettled := t.settings.GetIsGroupWorking() || !t.ledger.GetNewest().HasGroup()
+	if isConfirmed && isGroupSettled && len(sources) == 0 && !hasContestedName && !hasPendingExpiry && t.batch.Version == t.replica.GetVersion() {
 		return minDelay, quietReconcileInterval
 	}
 	return minDelay, reconcileInterval

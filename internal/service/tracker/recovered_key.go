@@ -9,18 +9,27 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-// checkKeyIsCurrent returns an error if proposed needs the current key, and has one from before a recovery that
-// has yet to reach a quorum. The absent servers may hold a key rotation, with which they would refuse that recovery.
-func (t *Tracker) checkKeyIsCurrent(proposed *record.Record) error {
-	position := proposed.State.Position
-	predatesRecovery := slices.ContainsFunc(proposed.State.Lineage, func(segment record.Segment) bool {
-		return segment.Last.Epoch < position.Epoch && segment.Last.Generation == position.Generation
-	})
-	if !predatesRecovery || !needsCurrentKey(proposed.State) {
+// checkKeyIsCurrent returns an error if proposed, a child of parent, needs the current key, and has one from before a recovery
+// that has yet to reach a quorum. The absent servers may hold a key rotation, with which they would refuse that recovery.
+func (t *Tracker) checkKeyIsCurrent(parent, proposed *record.Record) error {
+	state := proposed.State
+	isInherited := parent.GetState().IsRecoveryAccepted && state.Action != record.ActionRecoverGroup
+	if isInherited || !hasKeyFromBeforeRecovery(state) || !needsCurrentKey(state) && !state.IsRecoveryAccepted {
 		return nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.checkRecoveryAccepted(state.Position)
+}
+
+func hasKeyFromBeforeRecovery(state record.State) bool {
+	return slices.ContainsFunc(state.Lineage, func(segment record.Segment) bool {
+		return segment.Last.Epoch < state.Position.Epoch && segment.Last.Generation == state.Position.Generation
+	})
+}
+
+// checkRecoveryAccepted returns an error unless half of the servers have stored a record of the epoch of position. It requires t.mutex.
+func (t *Tracker) checkRecoveryAccepted(position record.Position) error {
 	servers := t.replica.ListMembers()
 	if slices.ContainsFunc(servers, func(member topology.Member) bool { return !member.IsOrigin }) {
 		servers = slices.DeleteFunc(servers, func(member topology.Member) bool { return member.IsOrigin })

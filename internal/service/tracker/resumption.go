@@ -34,8 +34,7 @@ func (t *Tracker) checkWitnesses(resumption consensus.Resumption) error {
 	if !t.isCaughtUp() || slices.ContainsFunc(t.unadmitted, isAboutToJoin) {
 		return errCatchingUp
 	}
-	isNewFleet := t.ledger.GetNewest() == nil
-	check := func(poll witness.Poll) error { return poll.CheckResumption(resumption.HasIntactDisks || isNewFleet) }
+	check := func(poll witness.Poll) error { return poll.CheckResumption(resumption.HasIntactDisks) }
 	return cmp.Or(t.checkUnambiguous(), t.checkAnswers(resumption.PeerNodeCount, check, func(state witnessState) bool {
 		return state.probeNumber >= t.witnessProbe.number
 	}))
@@ -51,7 +50,7 @@ func (t *Tracker) checkAnswers(peerNodeCount int, check func(witness.Poll) error
 	}
 	poll := t.buildPoll(isRecent)
 	for range peerNodeCount - t.countLastingNodes() {
-		poll.Nodes = append(poll.Nodes, witness.Node{Name: "nodes that only other members know"})
+		poll.Nodes = append(poll.Nodes, witness.Node{Name: unlistedNodeName})
 	}
 	if err := check(poll); errors.Is(err, witness.ErrNoNode) {
 		return err
@@ -67,15 +66,13 @@ func (t *Tracker) checkAnswers(peerNodeCount int, check func(witness.Poll) error
 
 // buildPoll requires t.mutex.
 func (t *Tracker) buildPoll(isRecent func(witnessState) bool) witness.Poll {
-	state, isInMinority, now := t.ledger.GetNewest().GetState(), t.isInMinority(), time.Now()
-	poll := witness.Poll{WitnessNames: state.WitnessNames, IsMembershipCurrent: t.hasMembership && !t.hasLostDisk.Load() || t.ledger.GetNewest() == nil}
+	poll, now := witness.Poll{Newest: t.ledger.GetNewest().GetState()}, time.Now()
 	for entry, known := range t.iterateMembers() {
 		poll.Nodes = append(poll.Nodes, witness.Node{
 			Name: entry.GetName(), IsOrigin: entry.GetIsOrigin(), IsEphemeral: entry.IsEphemeral(), IsContinuous: known.witness.isContinuous,
-			// A connected node is about to answer, and a silent one may report to the other members.
-			IsOptional:     (entry.HasDepartedBy(state.Position) || entry.IsEphemeral()) && (!known.isConnected(now) || known.witness.hasLostDisk) && !isInMinority,
+			IsOptional:     (entry.GetHasDeparted() || entry.IsEphemeral()) && !known.isConnected(now),
 			HasAnswered:    !known.witness.answeredAt.IsZero() && isRecent(known.witness),
-			HasLostRecords: (known.witness.hasLostDisk || known.witness.hasStaleDisk) && t.ledger.GetNewest() != nil,
+			HasLostRecords: known.witness.hasLostDisk || known.witness.hasStaleDisk,
 		})
 	}
 	return poll
@@ -94,21 +91,35 @@ func (t *Tracker) knowsIntactNode() bool {
 // detectStaleDisk must precede the storing of a record from a node. A sole member stores each record
 // before any node does, so a later one proves that its disk is old, even if it is a snapshot of the block device.
 func (t *Tracker) detectStaleDisk(adopted *record.Record) {
-	if newest := t.ledger.GetNewest(); len(newest.GetState().Trackers.Addresses) == 1 && !newest.Includes(adopted) && adopted.Includes(newest) {
+	t.learnOwnAddress()
+	members, newest := t.group.GetView().Members, t.ledger.GetNewest()
+	if len(members) == 1 && members[0].IsSelf && newest.HasGroup() && !newest.Includes(adopted) && adopted.Includes(newest) {
 		t.continuity.MarkStale()
 		t.hasLostDisk.Store(true)
+		t.isDiskConfirmed.Store(false)
+	}
+}
+
+// learnOwnAddress tells the group at which addresses the nodes reach a tracker that cannot dial itself. It must not be called with t.mutex held.
+func (t *Tracker) learnOwnAddress() {
+	members := t.group.GetView().Members
+	if len(members) == 0 || slices.ContainsFunc(members, func(member consensus.Member) bool { return member.IsSelf }) {
+		return
+	}
+	t.mutex.Lock()
+	addresses, _ := t.listTrackerAddresses()
+	t.mutex.Unlock()
+	for _, address := range addresses {
+		t.group.AddOwnAddress(address)
 	}
 }
 
 // confirmDisk ends hasLostDisk, for later processes too, once the disk has caught up with a leader.
-// A process that was running before its group was formed has lost nothing, even if it has yet to join.
 func (t *Tracker) confirmDisk() {
-	if first := t.offeredFirstRecord.Load(); t.group.GetView().HasCaughtUp || first != nil && t.ledger.GetNewest().Includes(first) {
-		t.diskConfirmation.Do(func() {
-			t.continuity.MarkConfirmed()
-			t.hasLostDisk.Store(false)
-			t.reconcileRequests.Notify()
-		})
+	if t.group.GetView().HasCaughtUp && !t.isDiskConfirmed.Swap(true) {
+		t.continuity.MarkConfirmed()
+		t.hasLostDisk.Store(false)
+		t.reconcileRequests.Notify()
 	}
 }
 

@@ -9,26 +9,44 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
 )
 
-// runCommand commits a record with the witnesses that the tracker proposes, and requires that it is confirmed.
-func (f *fixture) runCommand() *record.Record {
+// commitCommand commits a record with the voters that the tracker proposes.
+func (f *fixture) commitCommand() *record.Record {
 	next, err := record.DeriveChild(f.fleet.Operator, f.ledger.GetNewest())
 	require.NoError(f.t, err)
-	next.Action, next.Trackers, next.WitnessNames = record.ActionConfirm, record.TrackerGroup{ID: 1, Addresses: []string{"production:7070"}}, f.buildHead().GetWitnessNames()
+	next.Action, next.Trackers = record.ActionConfirm, record.TrackerGroup{ID: 1, Addresses: []string{"production:7070"}}
+	if head := f.buildHead(); head.GetCanReplaceVoters() {
+		witness.ReplaceVoters(&next, record.DecodeVoters(head.GetVoters()))
+	}
 	committed, err := record.Sign(f.fleet.Operator, next)
 	require.NoError(f.t, err)
 	_, err = f.ledger.Accept(committed.Envelope)
 	require.NoError(f.t, err)
 	f.advance(time.Second)
+	return committed
+}
+
+// runCommand is commitCommand, and requires that the record is confirmed.
+func (f *fixture) runCommand() *record.Record {
+	committed := f.commitCommand()
 	require.NoError(f.t, f.waitForCopies(f.t.Context(), committed))
 	return committed
+}
+
+func (f *fixture) startOrigin(name string) *fakeNode {
+	origin := newFakeNode(name, name+".test:1")
+	origin.member.IsOrigin = true
+	f.connect(origin)
+	return origin
 }
 
 func (f *fixture) kill(nodes ...*fakeNode) {
 	for _, peer := range nodes {
 		f.disconnect(peer)
+		f.deadAddresses = append(f.deadAddresses, peer.member.Address)
 	}
 }
 
@@ -42,20 +60,21 @@ func (f *fixture) checkResumptionWith(nodes ...*fakeNode) error {
 func TestCommandReplacesDeadWitnessesAndSurvivesTheTracker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		nodes := f.startFleet(9)
-		require.Len(t, f.runCommand().State.WitnessNames, record.MaxWitnessCount)
+		origin, nodes := f.startOrigin("origin"), f.startFleet(9)
+		require.Len(t, f.runCommand().State.Voters.WitnessNames, record.MaxWitnessCount)
 		f.kill(nodes[:8]...)
 		confirmed := f.runCommand()
-		require.Equal(t, []string{"node-008"}, confirmed.State.WitnessNames)
+		require.Equal(t, []string{"node-008", "origin"}, confirmed.State.Voters.WitnessNames)
 		f.restartIntact()
-		require.NoError(t, f.checkResumptionWith(nodes[8]))
+		origin.isContinuous = true
+		require.NoError(t, f.checkResumptionWith(origin, nodes[8]))
 
 		f.restart(t.TempDir())
-		require.ErrorContains(t, f.checkResumptionWith(nodes[:8]...), "have not answered: node-008")
+		require.ErrorContains(t, f.checkResumptionWith(nodes[:8]...), "have not answered: origin, node-008")
 		require.NoError(t, f.save())
 		f.restart(f.directory)
-		require.ErrorContains(t, f.checkResumptionWith(nodes[:8]...), "have not answered: node-008", "a restart does not make the disk intact")
-		require.NoError(t, f.checkResumptionWith(nodes[8]))
+		require.ErrorContains(t, f.checkResumptionWith(nodes...), "have not answered: origin;", "a restart does not make the disk intact")
+		require.NoError(t, f.checkResumptionWith(origin))
 		require.Equal(t, confirmed.Digest, f.ledger.GetNewest().Digest)
 	})
 }
@@ -64,9 +83,9 @@ func TestRestartNeedsNoWitnessThatHasDiedSinceTheLastCommand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		nodes := f.startFleet(11)
-		require.NotContains(t, f.runCommand().State.WitnessNames, "node-005")
+		require.NotContains(t, f.runCommand().State.Voters.WitnessNames, "node-005")
 		f.restartIntact()
-		require.ErrorContains(t, f.checkResumptionWith(nodes[6:]...), "no majority of the witnesses (node-000, ")
+		require.ErrorContains(t, f.checkResumptionWith(nodes[6:]...), "only 5 of 11 servers")
 		require.NoError(t, f.checkResumptionWith(nodes[5]))
 	})
 }
@@ -74,35 +93,103 @@ func TestRestartNeedsNoWitnessThatHasDiedSinceTheLastCommand(t *testing.T) {
 func TestWitnessThatStoresNothingIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		origin := newFakeNode("node-002", "192.0.2.2:1")
-		origin.member.IsOrigin = true
-		f.connect(origin)
+		f.startOrigin("origin")
 		nodes := f.startFleet(2)
 		f.runCommand()
 		nodes[0].isDiskFull, nodes[1].isDiskFull = true, true
-		require.Len(t, f.runCommand().State.WitnessNames, 3)
+		require.Len(t, f.runCommand().State.Voters.WitnessNames, 3)
 		nodes[1].isDiskFull = false
-		require.Equal(t, []string{"node-002"}, f.runCommand().State.WitnessNames)
-		require.Equal(t, []string{"node-001", "node-002"}, f.runCommand().State.WitnessNames)
+		require.Empty(t, f.runCommand().State.Voters.WitnessNames)
+		require.Equal(t, []string{"node-001", "origin"}, f.runCommand().State.Voters.WitnessNames)
 	})
 }
 
-func TestDepartedAndEphemeralNodesBlockNoRestartedTracker(t *testing.T) {
+func TestDepartedNodesAreAwaitedUntilACommandReplacesThemAsWitnesses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, pod := newFixture(t), newEphemeralNode("pod")
 		f.connect(pod)
-		nodes := f.startFleet(4)
+		origin, nodes := f.startOrigin("origin"), f.startFleet(4)
+		origin.isContinuous, nodes[3].isContinuous = true, true
 		f.runCommand()
 		f.depart(nodes[:3]...)
 		f.kill(pod)
 		f.advance(time.Second)
 		f.restartIntact()
-		require.NoError(t, f.checkResumptionWith(nodes[3]))
+		require.ErrorContains(t, f.checkResumptionWith(origin, nodes[3]), "have not answered: node-000, node-001, node-002;", "they may have returned meanwhile")
 
-		nodes[3].isContinuous = true
+		f.runCommand()
+		f.restartIntact()
+		require.NoError(t, f.checkResumptionWith(origin, nodes[3]))
 		f.restart(t.TempDir())
-		require.NoError(t, f.checkResumptionWith(nodes[3]))
+		require.NoError(t, f.checkResumptionWith(origin, nodes[3]))
 	})
+}
+
+func TestClosedConnectionIsNoExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startOrigin("origin")
+		nodes := f.startFleet(2)
+		f.runCommand()
+		f.kill(nodes[0])
+		f.disconnect(nodes[1])
+		committed := f.commitCommand()
+		require.ErrorContains(t, f.waitForCopies(t.Context(), committed), "none of the servers node-001 has stored it")
+		f.deadAddresses = append(f.deadAddresses, nodes[1].member.Address)
+		require.NoError(t, f.waitForCopies(t.Context(), committed))
+	})
+}
+
+func TestNodeCountsOnlyOnceAConfirmedRecordNamesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		nodes := append(f.startFleet(2), f.startOrigin("old"))
+		f.advance(time.Second)
+		f.runCommand()
+		f.kill(nodes...)
+		f.startOrigin("new")
+		f.connect(newEphemeralNode("pod"))
+		f.advance(time.Second)
+		for range 2 {
+			require.ErrorContains(t, f.waitForCopies(t.Context(), f.commitCommand()), "start old, node-000, node-001")
+		}
+		f.connect(nodes[0])
+		f.advance(time.Second)
+		require.Equal(t, []string{"new", "old"}, f.runCommand().State.Voters.OriginNames)
+		f.kill(nodes[0])
+		f.runCommand()
+	})
+}
+
+func TestSnapshotOfTheTrackerDoesNotResumeWithoutAHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startOrigin("origin")
+		nodes := f.startFleet(3)
+		f.runCommand()
+		f.restartIntact() // The origin and the last server may have confirmed anything since a snapshot of this disk.
+		require.ErrorContains(t, f.checkResumptionWith(nodes[:2]...), "have not answered: origin, node-002;")
+		require.NoError(t, f.checkResumptionWith(nodes[2]))
+	})
+}
+
+func TestOnlyTheSoleMemberTakesALaterRecordForAStaleDisk(t *testing.T) {
+	for trackerAddress, expected := range map[string]bool{"production:7070": true, "removed:7070": false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			nodes := f.startFleet(1)
+			next, err := record.DeriveChild(f.fleet.Operator, f.runCommand())
+			require.NoError(t, err)
+			later, err := record.Sign(f.fleet.Operator, next)
+			require.NoError(t, err)
+			f.restartIntact()
+			f.connect(nodes...)
+			nodes[0].session.hello.TrackerAddress = trackerAddress
+			f.storeAdopted(later)
+			require.Equal(t, expected, f.hasLostDisk.Load(), trackerAddress)
+			require.Equal(t, expected, f.group.GetView().Members[0].IsSelf, "it learns its address from the nodes")
+		})
+	}
 }
 
 func TestEmptiedTrackerWaitsForADepartedNodeWithTheOnlyCopy(t *testing.T) {
@@ -139,7 +226,8 @@ func TestRestoredTrackerWaitsForEveryNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f, backup := newFixture(t), t.TempDir()
-				nodes := f.startFleet(3)
+				nodes := append(f.startFleet(3), f.startOrigin("origin"))
+				f.advance(time.Second)
 				f.runCommand()
 				f.restartIntact()
 				require.NoError(t, os.CopyFS(backup, os.DirFS(f.directory)))
@@ -155,7 +243,7 @@ func TestRestoredTrackerWaitsForEveryNode(t *testing.T) {
 				f.kill(nodes[:2]...)
 				f.runCommand()
 				f.restart(backup)
-				require.ErrorContains(t, f.checkResumptionWith(nodes[:2]...), "have not answered: node-002")
+				require.ErrorContains(t, f.checkResumptionWith(nodes[:2]...), "have not answered: origin, node-002")
 			})
 		})
 	}
@@ -180,7 +268,7 @@ func TestCommandAndEmptiedTrackerAreNeverBothConfirmedAcrossAPartition(t *testin
 		}
 		committed := f.publish("v2")
 		f.advance(10 * time.Second)
-		require.ErrorContains(t, f.waitForCopies(t.Context(), committed), "no origin has stored it, and 2 of 3 servers may be running")
+		require.ErrorContains(t, f.waitForCopies(t.Context(), committed), "no origin has stored it, and only 1 of 3 servers")
 
 		f.restart(t.TempDir())
 		nodes[1].isSilent, nodes[2].isSilent = false, false

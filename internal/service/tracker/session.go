@@ -58,9 +58,10 @@ type session struct {
 	hasDeparted    bool
 
 	// What the node holds, as far as the tracker knows.
-	position       record.Position // the highest that it has stored or has been sent
-	storedPosition record.Position
-	digest         uint64
+	position         record.Position // the highest that it has stored or has been sent
+	storedPosition   record.Position
+	unstoredPosition record.Position // as in trackerpb.Inventory
+	digest           uint64
 	// isDigestUnknown is set while the node's table may have entries that the tracker lacks.
 	isDigestUnknown bool
 	base            *base               // nil until the first digest is known
@@ -204,7 +205,7 @@ func (t *Tracker) closeSession(closed *session) {
 	isClosed := func(other *session) bool { return other == closed }
 	if t.unadmitted = slices.DeleteFunc(t.unadmitted, isClosed); closed.node != nil {
 		closed.node.sessions = slices.DeleteFunc(closed.node.sessions, isClosed)
-		closed.node.witness.hasExited = len(closed.node.sessions) == 0 && closed.isLive(time.Now())
+		closed.node.witness.hasClosedSession = len(closed.node.sessions) == 0 && closed.isLive(time.Now())
 		t.reconcileNode(closed.node, time.Now())
 	}
 	t.reconcileRequests.Notify()
@@ -294,6 +295,7 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 		if current.storedPosition = record.DecodePosition(inventory.GetRecordPosition()); current.storedPosition.Compare(current.position) > 0 {
 			current.position = current.storedPosition
 		}
+		current.unstoredPosition = record.DecodePosition(inventory.GetUnstoredPosition())
 		current.digest, current.isDigestUnknown = inventory.GetMembershipDigest(), true
 	}
 	if current.node == nil && t.classifyRecord(current) == relationUnrelated {

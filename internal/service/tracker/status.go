@@ -88,7 +88,7 @@ func (t *Tracker) describeName(member *trackerpb.Member, probeNumber uint64, now
 	known := t.getOrCreateNode(member.GetName())
 	owner := describeProcess(member, known.lastReport)
 	if !known.isReachable(now) {
-		owner.UnreachableReason, owner.HasClosedSession = explainUnreachable(member, known, now), known.witness.hasExited && len(known.sessions) == 0
+		owner.UnreachableReason, owner.HasClosedSession = explainUnreachable(member, known, now), known.witness.hasClosedSession && len(known.sessions) == 0
 	}
 	processes := []*trackerpb.NodeStatus{owner}
 	for _, other := range known.sessions {

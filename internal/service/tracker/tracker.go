@@ -65,15 +65,14 @@ type Tracker struct {
 	controller   controller
 	events       *eventlog.Service
 	handshakes   handshakeQueue
+	isRefused    func(ctx context.Context, address string) bool // isConnectionRefused, except in tests
 
 	// First messages have their own budget, so that new connections delay no open session.
 	helloBudget, sessionBudget *transport.MessageBudget
 
-	continuity       *record.Continuity
-	hasLostDisk      atomic.Bool // as in consensuspb.Status
-	diskConfirmation sync.Once
-	// offeredFirstRecord is the last record without a parent that was submitted while the ledger was empty.
-	offeredFirstRecord atomic.Pointer[record.Record]
+	continuity      *record.Continuity
+	hasLostDisk     atomic.Bool // as in consensuspb.Status
+	isDiskConfirmed atomic.Bool // confirmDisk has run since the start, and since any loss
 
 	// adoptions and histories are stored by separate goroutines, so that older records do not delay catch-up.
 	adoptions            chan *record.Record
@@ -98,6 +97,8 @@ type Tracker struct {
 	isOwnAddress map[string]bool // has the results of updateOwnAddresses
 	witnessProbe witnessProbe
 	confirmation confirmation
+	// confirmedVotersPosition is record.State.VotersPosition of the last record that was found durable.
+	confirmedVotersPosition record.Position
 	// hasMembership is set if the table is from the disk, or the group has worked since the start.
 	hasMembership       bool
 	sessionCount        int
@@ -123,6 +124,7 @@ func New(config Config) (*Tracker, error) {
 		reports:              openReportStore(config.StateDirectory, config.Logger),
 		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}, reportOrder: reportOrder{}},
 		counters:             newCounters(),
+		isRefused:            isConnectionRefused,
 		handshakes:           transport.NewHandshakeQueue(trackerpb.StreamProtocol),
 		helloBudget:          transport.NewMessageBudget(messageBudgetSize),
 		sessionBudget:        transport.NewMessageBudget(messageBudgetSize),
@@ -152,7 +154,7 @@ func New(config Config) (*Tracker, error) {
 	group, err := trackergroup.New(trackergroup.Config{
 		ControllerState: controllerState, OnControllerChange: tracker.controller.notifyChange,
 		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger,
-		CheckWitnesses: tracker.checkWitnesses, HasLostDisk: tracker.hasLostDisk.Load, CountNodes: tracker.countNodes, Logger: config.Logger,
+		CheckWitnesses: tracker.checkWitnesses, HasCopies: tracker.hasCopies, HasLostDisk: tracker.hasLostDisk.Load, CountNodes: tracker.countNodes, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -21,11 +22,15 @@ const (
 	witnessPollDelayPerNode = 10 * time.Microsecond
 	// witnessLeadPerNode delays a record to the other nodes, whose reports would precede those that a command awaits.
 	witnessLeadPerNode = 10 * time.Microsecond
+	// unlistedNodeName stands for each node that the table lacks.
+	unlistedNodeName = "nodes that only other members know"
 )
 
 // witnessState is what a tracker knows about the records on the disk of one node.
 type witnessState struct {
 	storedPosition record.Position
+	// unstoredPosition is as in trackerpb.Inventory.
+	unstoredPosition record.Position
 	// missedPosition is that of the last record which the node has not stored within witnessTimeout.
 	missedPosition record.Position
 	// answeredAt and probeNumber are those of the last report that left the tracker nothing to learn.
@@ -36,14 +41,14 @@ type witnessState struct {
 	// hasStaleDisk is the same for a node that may have lost its last records, but has its membership table.
 	hasStaleDisk bool
 	isContinuous bool // as in trackerpb.Hello
-	// hasExited is set if the last session ended before any timeout, as it does when a process dies.
-	hasExited bool
+	// hasConnected is set once it has had a session, and hasClosedSession if the last one ended before any timeout.
+	hasConnected, hasClosedSession bool
 }
 
 // updateWitness applies the last report of an admitted session. It requires t.mutex.
 func (t *Tracker) updateWitness(current *session) {
 	state := &current.node.witness
-	state.storedPosition = current.storedPosition
+	state.storedPosition, state.unstoredPosition = current.storedPosition, current.unstoredPosition
 	if state.storedPosition == (record.Position{}) {
 		state.hasLostDisk = true
 	} else if t.group.GetView().WriteError == nil {
@@ -80,21 +85,50 @@ func (t *Tracker) countNodes() int {
 	return t.countLastingNodes()
 }
 
-// selectWitnesses returns trackerpb.Head.WitnessNames. It requires t.mutex.
-func (t *Tracker) selectWitnesses(now time.Time) []string {
+// proposeVoters returns the voters that should follow those of newest, and whether its next child may name them. It requires t.mutex.
+func (t *Tracker) proposeVoters(newest *record.Record, now time.Time) (voters record.Voters, canReplace bool) {
+	state := newest.GetState()
 	var candidates []witness.Candidate
-	for entry, known := range t.iterateMembers() {
-		if known.isReachable(now) && !t.classifyRecord(known.owner).isConflict() && known.witness.storedPosition.Compare(known.witness.missedPosition) >= 0 {
-			candidates = append(candidates, witness.Candidate{Member: entry.ToTopologyMember(), IsEphemeral: entry.IsEphemeral()})
+	copies := t.buildCopies(state, func(entry *trackerpb.Member, known *node) (hasStored, hasExited bool) {
+		isReachable := known.isReachable(now)
+		isAvailable := isReachable && known.witness.storedPosition.Compare(known.witness.missedPosition) >= 0
+		if !entry.IsEphemeral() {
+			candidates = append(candidates, witness.Candidate{Member: entry.ToTopologyMember(), IsAvailable: isAvailable && !t.classifyRecord(known.owner).isConflict()})
 		}
-	}
-	return witness.SelectNames(t.ledger.GetNewest().GetState().WitnessNames, candidates)
+		return isAvailable, known.mayHaveExited() || isReachable && !isAvailable
+	})
+	voters = witness.SelectVoters(state.Voters, candidates)
+	isListComplete := len(candidates) >= t.group.GetView().PeerNodeCount
+	return voters, !voters.IsEmpty() && isListComplete && copies.CanReplaceVoters() && t.hasReplacedVoters(state)
+}
+
+// hasReplacedVoters reports whether a quorum of the previous voters of state is known to have stored their replacement. It requires t.mutex.
+func (t *Tracker) hasReplacedVoters(state record.State) bool {
+	return state.PreviousVoters.IsEmpty() || t.confirmedVotersPosition == state.VotersPosition ||
+		t.buildCopies(state, func(_ *trackerpb.Member, known *node) (hasStored, hasExited bool) {
+			return t.hasStoredFrom(known, state.VotersPosition), false
+		}).CheckPreviousVoters() == nil
+}
+
+// hasStoredFrom reports whether a node has stored the committed record at position, or a later one. It requires t.mutex.
+func (t *Tracker) hasStoredFrom(known *node, position record.Position) bool {
+	stored := cmp.Or(known.witness.storedPosition, record.DecodePosition(known.lastReport.details.GetRecordPosition()))
+	return stored.Compare(position) >= 0 && t.ledger.FindEntry(stored) != nil
+}
+
+// hasCopies is consensus.Config.HasCopies.
+func (t *Tracker) hasCopies(position record.Position) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.buildCopies(t.ledger.GetNewest().GetState(), func(_ *trackerpb.Member, known *node) (hasStored, hasExited bool) {
+		return t.hasStoredFrom(known, position), known.witness.hasClosedSession
+	}).CheckDurable() == nil
 }
 
 // isAwaitedByCommands reports whether member is an origin, or a witness of the newest record.
 func (t *Tracker) isAwaitedByCommands(member topology.Member) bool {
 	newest := t.ledger.GetNewest()
-	return member.IsOrigin || newest != nil && slices.Contains(newest.State.WitnessNames, member.Name)
+	return member.IsOrigin || newest != nil && slices.Contains(newest.State.Voters.WitnessNames, member.Name)
 }
 
 // serveWitnessesFirst wakes the writers of the nodes that a command awaits, and holds all other sessions for a moment.
@@ -127,16 +161,24 @@ func (t *Tracker) checkAnyNodeReachable() error {
 
 // waitForCopies returns once committed is durable, and either has all the copies that it awaits or witnessTimeout has passed.
 func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) error {
+	var exited map[string]bool
 	for deadline := time.Now().Add(witnessTimeout); ; {
 		hasTimedOut := !time.Now().Before(deadline)
-		copies, nodeCount := t.countCopies(committed, hasTimedOut)
+		copies, nodeCount := t.countCopies(committed, exited, hasTimedOut)
 		err := copies.CheckDurable()
 		// A recovery is the way out for a fleet whose servers are gone, so one node suffices for it.
 		if committed.State.Action == record.ActionRecoverGroup && !errors.Is(err, witness.ErrNoCopy) {
 			err = nil
 		}
 		switch {
-		case hasTimedOut || err == nil && copies.IsComplete():
+		case err != nil && exited == nil && (hasTimedOut || copies.IsComplete()):
+			exited = t.probeExits(ctx, committed.State)
+		case err == nil && (hasTimedOut || copies.IsComplete()):
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.confirmedVotersPosition = committed.State.VotersPosition
+			return nil
+		case hasTimedOut:
 			return err
 		case !wakeup.Sleep(ctx, time.Millisecond+time.Duration(nodeCount)*witnessPollDelayPerNode):
 			return ctx.Err()
@@ -144,26 +186,46 @@ func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) e
 	}
 }
 
-// countCopies also sets missedPosition if hasTimedOut.
-func (t *Tracker) countCopies(committed *record.Record, hasTimedOut bool) (copies witness.Copies, nodeCount int) {
+// countCopies takes exited from probeExits. It also sets missedPosition if hasTimedOut.
+func (t *Tracker) countCopies(committed *record.Record, exited map[string]bool, hasTimedOut bool) (copies *witness.Copies, nodeCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	copies.WitnessNames = committed.State.WitnessNames
-	now := time.Now()
+	state := committed.State
+	includesCommitted := func(position record.Position) bool {
+		return position.Compare(state.Position) >= 0 && t.findRecord(position).Includes(committed)
+	}
+	return t.buildCopies(state, func(entry *trackerpb.Member, known *node) (hasStored, hasExited bool) {
+		name := entry.GetName()
+		if hasStored = includesCommitted(known.witness.storedPosition); hasTimedOut && !hasStored {
+			known.witness.missedPosition = state.Position
+		}
+		// No Poll relies on the exit of a node that is no voter.
+		isVoter := state.Voters.HasName(name) || state.PreviousVoters.HasName(name)
+		return hasStored, known.mayHaveExited() && (exited[name] || !isVoter) || includesCommitted(known.witness.unstoredPosition)
+	}), len(t.nodes)
+}
+
+// buildCopies adds every known node, with the fields of witness.Holder that inspectNode returns. It requires t.mutex.
+func (t *Tracker) buildCopies(state record.State, inspectNode func(*trackerpb.Member, *node) (hasStored, hasExited bool)) *witness.Copies {
+	if t.confirmedVotersPosition == state.VotersPosition {
+		state.PreviousVoters = record.Voters{}
+	}
+	copies, now := witness.NewCopies(state), time.Now()
 	for entry, known := range t.iterateMembers() {
-		position := known.witness.storedPosition
-		hasStored := position.Compare(committed.State.Position) >= 0 && t.findRecord(position).Includes(committed)
+		hasStored, hasExited := inspectNode(entry, known)
 		copies.AddNode(witness.Holder{
-			Name: entry.GetName(), IsOrigin: entry.GetIsOrigin(), IsEphemeral: entry.IsEphemeral(),
-			HasStored: hasStored, IsReachable: known.isReachable(now), HasExited: entry.GetHasDeparted() || known.witness.hasExited,
-			IsColocated: len(committed.State.Trackers.Addresses) <= 1 && t.isOnTrackerHost(entry),
+			Name: entry.GetName(), IsOrigin: entry.GetIsOrigin(), IsEphemeral: entry.IsEphemeral(), IsReachable: known.isReachable(now),
+			HasStored: hasStored, HasStoredVoters: state.PreviousVoters.HasName(entry.GetName()) && t.hasStoredFrom(known, state.VotersPosition),
+			HasExited: hasExited || entry.GetHasDeparted() && !known.isConnected(now), IsColocated: len(state.Trackers.Addresses) <= 1 && t.isOnTrackerHost(entry),
 		})
-		if hasTimedOut && !hasStored {
-			known.witness.missedPosition = committed.State.Position
+	}
+	for _, name := range slices.Concat(state.Voters.ServerNames, state.Voters.OriginNames, state.PreviousVoters.ServerNames, state.PreviousVoters.OriginNames) {
+		if t.replica.IsRemoved(name) {
+			copies.AddNode(witness.Holder{Name: name, HasExited: true})
 		}
 	}
 	for range t.group.GetView().PeerNodeCount - t.countLastingNodes() {
-		copies.AddNode(witness.Holder{})
+		copies.AddNode(witness.Holder{Name: unlistedNodeName})
 	}
-	return copies, len(t.nodes)
+	return copies
 }

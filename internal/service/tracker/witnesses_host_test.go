@@ -14,9 +14,10 @@ func TestCutOffHostOfTheSoleTrackerAndTheOriginConfirmsNoCommand(t *testing.T) {
 		silentCount    int
 		expected       bool
 	}{
-		"one host":                    {"198.51.100.1:7070", 3, false},
-		"one host and another server": {"198.51.100.1:7070", 2, true},
-		"two hosts":                   {"198.51.100.2:7070", 3, true},
+		"one host":                         {"198.51.100.1:7070", 3, false},
+		"one host and another server":      {"198.51.100.1:7070", 2, true},
+		"two hosts":                        {"198.51.100.2:7070", 2, true},
+		"a container with its own address": {"198.51.100.2:7070", 3, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -56,8 +56,11 @@ type Head struct {
 	Warnings []string
 	// IsMinority is set if most servers follow one of Forks.
 	IsMinority bool
-	// WitnessNames are those that the next record should name.
-	WitnessNames []string
+	// Voters are those that a recovery should name, and also any other child of Newest if CanReplaceVoters is set.
+	Voters           record.Voters
+	CanReplaceVoters bool
+	// IsRecoveryAccepted is set if a child of Newest, other than a recovery, should set that field of record.State.
+	IsRecoveryAccepted bool
 
 	address string // of the tracker, unless several are merged
 }
@@ -123,8 +126,9 @@ func (c *Client) decodeHead(address string, response *trackerpb.Head, bases ...*
 	head = &Head{
 		ServerCount: int(response.GetServerCount()), ReachableServerCount: int(response.GetReachableServerCount()), GroupProblem: response.GetGroup().GetProblem(),
 		Warnings:   response.GetWarnings(),
-		IsMinority: response.GetIsMinority(), WitnessNames: response.GetWitnessNames(),
-		address: address,
+		IsMinority: response.GetIsMinority(), Voters: record.DecodeVoters(response.GetVoters()), CanReplaceVoters: response.GetCanReplaceVoters(),
+		IsRecoveryAccepted: response.GetIsRecoveryAccepted(),
+		address:            address,
 	}
 	for _, origin := range response.GetOrigins() {
 		member := origin.GetMember().ToTopologyMember()

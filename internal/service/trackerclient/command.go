@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,20 +49,16 @@ func (c *Client) GetWritableHead(ctx context.Context, options HeadOptions) (*Hea
 	return head, err
 }
 
-// GetConfirmedHead returns a head that includes every record committed before the call. A tracker
-// without a group may have lost its disk, so its head counts only if most of the client's trackers have none.
+// GetConfirmedHead returns a head that includes every record committed before the call. A tracker without a group may
+// have lost its disk, or be about to join one. So its head counts only if most of the client's trackers answer, and none has a group.
 func (c *Client) GetConfirmedHead(ctx context.Context) (*Head, error) {
 	head, err := c.GetWritableHead(ctx, HeadOptions{IsConfirmed: true})
 	if err != nil || head.HasGroup() || len(c.addresses) == 1 {
 		return head, err
 	}
-	trackers, emptyCount := c.DiscoverTrackers(ctx), 0
-	for _, tracker := range trackers {
-		if tracker.Err == nil && !tracker.Head.HasGroup() {
-			emptyCount++
-		}
-	}
-	if 2*emptyCount > len(trackers) {
+	trackers := c.DiscoverTrackers(ctx)
+	answered := slices.DeleteFunc(slices.Clone(trackers), func(tracker *DiscoveredTracker) bool { return tracker.Err != nil })
+	if 2*len(answered) > len(trackers) && !slices.ContainsFunc(answered, func(tracker *DiscoveredTracker) bool { return tracker.Head.HasGroup() }) {
 		return head, nil
 	}
 	return c.GetWritableHead(ctx, HeadOptions{IsConfirmed: true, NeedsGroup: true})

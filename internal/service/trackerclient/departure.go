@@ -26,9 +26,9 @@ func (s *stream) announceDeparture(conn *transport.Conn, workers *errgroup.Group
 	_, _ = io.Copy(io.Discard, conn) // any error ends the wait too
 }
 
-// HasDeparted reports whether the peer called name has shut down cleanly, with no record above this node's.
-func (s *Session) HasDeparted(name string) bool {
+// IsEphemeral reports whether the peer called name has registered with --ephemeral.
+func (s *Session) IsEphemeral(name string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.table.FindEntry(name).HasDepartedBy(s.config.Ledger.GetNewestPosition())
+	return s.table.FindEntry(name).IsEphemeral()
 }

@@ -80,8 +80,11 @@ type Session struct {
 	markCaughtUp        func()
 	recordConfirmed     chan struct{}
 	markRecordConfirmed func()
-	isContinuous        atomic.Bool // as in trackerpb.Hello
-	isSaveFailing       bool        // owned by Run
+	groupConfirmed      chan struct{}
+	markGroupConfirmed  func()
+
+	saveMutex     sync.Mutex // orders the writes of the peer list; taken before mutex
+	isSaveFailing bool
 
 	mutex    sync.Mutex
 	self     topology.Member
@@ -103,12 +106,14 @@ func NewSession(config Config) (*Session, error) {
 		saveRequests:    wakeup.NewSignal(),
 		caughtUp:        make(chan struct{}),
 		recordConfirmed: make(chan struct{}),
+		groupConfirmed:  make(chan struct{}),
 		self:            config.Self,
 		records:         recordQueue{ledger: config.Ledger, changes: wakeup.NewSignal()},
 	}
 	session.awaitsFirstRecord = config.Ledger.GetNewest() == nil
 	session.markCaughtUp = sync.OnceFunc(func() { close(session.caughtUp) })
 	session.markRecordConfirmed = sync.OnceFunc(func() { close(session.recordConfirmed) })
+	session.markGroupConfirmed = sync.OnceFunc(func() { close(session.groupConfirmed) })
 	var file trackerpb.PeerFile
 	err := trackerpb.ReadFile(session.getPeerFilePath(), &file)
 	if err != nil && !errors.Is(err, trackerpb.ErrCorruptFile) {
@@ -160,6 +165,9 @@ func (s *Session) WatchCaughtUp() <-chan struct{} { return s.caughtUp }
 
 // WatchRecordConfirmed is WatchCaughtUp for a tracker that has a record. If both apply at once, it is closed first.
 func (s *Session) WatchRecordConfirmed() <-chan struct{} { return s.recordConfirmed }
+
+// WatchGroupConfirmed is WatchRecordConfirmed for a tracker that can commit records. It is closed last.
+func (s *Session) WatchGroupConfirmed() <-chan struct{} { return s.groupConfirmed }
 
 // IsConnected reports whether a tracker has answered on a stream that is still open.
 func (s *Session) IsConnected() bool {
@@ -266,6 +274,9 @@ func (s *Session) publishFleet() {
 // getInventory returns the identity of the replicated state and, on request, the matching table.
 func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *trackerpb.Membership) {
 	inventory := &trackerpb.Inventory{RecordPosition: record.EncodePosition(s.config.Ledger.GetStoredPosition())}
+	if s.config.Ledger.GetStoreError() != nil {
+		inventory.UnstoredPosition = record.EncodePosition(record.SelectNewer(s.config.Ledger.GetNewest(), s.records.getLast()).GetState().Position)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropUncertainPeers(s.config.Ledger.GetNewest())
@@ -281,6 +292,8 @@ func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *tr
 
 // savePeers logs only the first of consecutive failures.
 func (s *Session) savePeers() {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
 	s.mutex.Lock()
 	file := &trackerpb.PeerFile{FormatVersion: trackerpb.FileFormatVersion, Membership: s.table.ListChanges(0), Topology: s.topology, TrackerAddresses: s.config.Addresses}
 	s.mutex.Unlock()

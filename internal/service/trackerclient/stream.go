@@ -182,7 +182,8 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		member.ExpireAfterMilliseconds = uint64(c.session.config.ExpireAfter.Milliseconds())
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
 			Member: member, InstanceId: c.session.instanceID, HasLostDisk: c.session.config.HasLostDisk != nil && c.session.config.HasLostDisk(),
-			HasStaleDisk: c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(), IsContinuous: c.session.isContinuous.Load(),
+			HasStaleDisk:   c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(),
+			IsContinuous:   wakeup.IsClosed(c.session.groupConfirmed) && ledger.GetStoreError() == nil,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
 			AcceptsCompressedMembership: true,
 		}}, false)
@@ -292,10 +293,9 @@ func (c *connection) checkCaughtUp() {
 		if !c.settings.GetIsLedgerEmpty() {
 			c.session.markRecordConfirmed()
 		}
-		if c.settings.GetIsGroupWorking() {
-			c.session.isContinuous.Store(true)
+		if c.session.markCaughtUp(); c.settings.GetIsGroupWorking() && !c.settings.GetIsLedgerEmpty() {
+			c.session.markGroupConfirmed()
 		}
-		c.session.markCaughtUp()
 	}
 }
 

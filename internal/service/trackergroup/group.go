@@ -31,8 +31,9 @@ type Config struct {
 	StateDirectory string // must exist, and be used by no other process
 	Credentials    *credentials.Credentials
 	Ledger         *record.Ledger
-	// CheckWitnesses and HasLostDisk are as in consensus.Config. They must not call the Group.
+	// CheckWitnesses, HasCopies and HasLostDisk are as in consensus.Config. They must not call the Group.
 	CheckWitnesses func(consensus.Resumption) error
+	HasCopies      func(record.Position) bool
 	HasLostDisk    func() bool
 	CountNodes     func() int // other than ephemeral ones
 	// ControllerState is as in consensus.Config. OnControllerChange follows each change of GetControllerView, and must not block.
@@ -99,6 +100,7 @@ func New(config Config) (*Group, error) {
 		ControllerState:    config.ControllerState,
 		ProbeDisk:          directory.probeDisk,
 		CheckWitnesses:     config.CheckWitnesses,
+		HasCopies:          config.HasCopies,
 		HasLostDisk:        config.HasLostDisk,
 		SendMessage:        group.enqueueMessage,
 		Token:              []byte(cryptorand.Text()),

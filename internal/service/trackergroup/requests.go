@@ -78,3 +78,8 @@ func (g *Group) GetPending() *record.Record {
 	defer g.mutex.Unlock()
 	return g.replica.GetPending()
 }
+
+// AddOwnAddress is as in consensus.Replica.
+func (g *Group) AddOwnAddress(address string) {
+	g.applyInput(func(now time.Time) { g.replica.AddOwnAddress(now, address) })
+}

@@ -31,8 +31,13 @@ type AcceptorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last record in its log that was not known to be committed; empty if there was none.
 	PendingEnvelope []byte `protobuf:"bytes,3,opt,name=pending_envelope,json=pendingEnvelope,proto3" json:"pending_envelope,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cluster and the term in which it has last accepted that record, or 0.
+	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Term      uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	// The last clusters that the process had left before.
+	EarlierClusterIds []uint64 `protobuf:"fixed64,12,rep,packed,name=earlier_cluster_ids,json=earlierClusterIds,proto3" json:"earlier_cluster_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AcceptorState) Reset() {
@@ -68,6 +73,27 @@ func (*AcceptorState) Descriptor() ([]byte, []int) {
 func (x *AcceptorState) GetPendingEnvelope() []byte {
 	if x != nil {
 		return x.PendingEnvelope
+	}
+	return nil
+}
+
+func (x *AcceptorState) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *AcceptorState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *AcceptorState) GetEarlierClusterIds() []uint64 {
+	if x != nil {
+		return x.EarlierClusterIds
 	}
 	return nil
 }
@@ -220,9 +246,11 @@ type Status struct {
 	// The nodes that it knows, other than ephemeral ones.
 	NodeCount uint32 `protobuf:"varint,14,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	// Its disk was empty or restored, and has not caught up since.
-	HasLostDisk   bool `protobuf:"varint,30,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostDisk bool `protobuf:"varint,30,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
+	// The members before a change that it has seen, until their successors have a leader, and a quorum of the nodes has stored it.
+	PreviousAddresses []string `protobuf:"bytes,31,rep,name=previous_addresses,json=previousAddresses,proto3" json:"previous_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -367,6 +395,13 @@ func (x *Status) GetHasLostDisk() bool {
 	return false
 }
 
+func (x *Status) GetPreviousAddresses() []string {
+	if x != nil {
+		return x.PreviousAddresses
+	}
+	return nil
+}
+
 // Message carries one Raft message.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -497,16 +532,21 @@ var File_internal_core_consensus_consensuspb_consensus_proto protoreflect.FileDe
 
 const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a.internal/format/record/recordpb/position.proto\x1a'internal/format/trackerpb/rollout.proto\"@\n" +
+	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a.internal/format/record/recordpb/position.proto\x1a'internal/format/trackerpb/rollout.proto\"\xa3\x01\n" +
 	"\rAcceptorState\x12)\n" +
-	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelopeJ\x04\b\x04\x10\x05\"\x8e\x01\n" +
+	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelope\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\x06R\tclusterId\x12\x12\n" +
+	"\x04term\x18\v \x01(\x04R\x04term\x12.\n" +
+	"\x13earlier_cluster_ids\x18\f \x03(\x06R\x11earlierClusterIdsJ\x04\b\x04\x10\x05\"\x8e\x01\n" +
 	"\x11AcceptorStateFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12L\n" +
 	"\x0eacceptor_state\x18\x02 \x01(\v2%.rackswarm.consensus.v1.AcceptorStateR\racceptorStateJ\x04\b\x03\x10\x04\"z\n" +
 	"\vPollRequest\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
 	"\benvelope\x18\x02 \x01(\fR\benvelope\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\fR\x05token\"\xce\x04\n" +
+	"\x05token\x18\x03 \x01(\fR\x05token\"\xfd\x04\n" +
 	"\x06Status\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x19\n" +
 	"\bvoter_id\x18\x02 \x01(\x06R\avoterId\x12\x1d\n" +
@@ -529,7 +569,8 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\benvelope\x18\f \x01(\fR\benvelope\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x0e \x01(\rR\tnodeCount\x12\"\n" +
-	"\rhas_lost_disk\x18\x1e \x01(\bR\vhasLostDisk\"a\n" +
+	"\rhas_lost_disk\x18\x1e \x01(\bR\vhasLostDisk\x12-\n" +
+	"\x12previous_addresses\x18\x1f \x03(\tR\x11previousAddresses\"a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1d\n" +
 	"\n" +

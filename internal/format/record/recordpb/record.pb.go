@@ -331,7 +331,7 @@ type State struct {
 	// The record's ancestors, in ascending order.
 	Lineage []*Segment `protobuf:"bytes,20,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// Since version 5.
-	// The nodes that confirm the record, in ascending order.
+	// The witnesses among the voters, in ascending order.
 	WitnessNames []string `protobuf:"bytes,22,rep,name=witness_names,json=witnessNames,proto3" json:"witness_names,omitempty"`
 	// Distinguishes the fleets of one authority. If empty, it is the ID of the first group, as 16 hexadecimal digits.
 	FleetName string `protobuf:"bytes,26,opt,name=fleet_name,json=fleetName,proto3" json:"fleet_name,omitempty"`
@@ -346,9 +346,16 @@ type State struct {
 	// Only with the action remove-node, and informational.
 	RemovedNames []string `protobuf:"bytes,50,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// SHA-256 of the concatenated SHA-256 values of Envelope.parts, which replace channels, names and attestations.
-	PartsDigest   []byte `protobuf:"bytes,60,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartsDigest []byte `protobuf:"bytes,60,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
+	// The nodes that count when the record is confirmed. If it is absent, every known node that is not ephemeral does.
+	Voters *Voters `protobuf:"bytes,70,opt,name=voters,proto3" json:"voters,omitempty"`
+	// Those that the record at voters_position has replaced, unless a quorum of them is known to have stored that record.
+	PreviousVoters *Voters   `protobuf:"bytes,71,opt,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
+	VotersPosition *Position `protobuf:"bytes,72,opt,name=voters_position,json=votersPosition,proto3" json:"voters_position,omitempty"`
+	// Half of the servers have stored the last recovery. A tracker checks that before it commits the first such record of an epoch.
+	IsRecoveryAccepted bool `protobuf:"varint,73,opt,name=is_recovery_accepted,json=isRecoveryAccepted,proto3" json:"is_recovery_accepted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -577,11 +584,39 @@ func (x *State) GetPartsDigest() []byte {
 	return nil
 }
 
+func (x *State) GetVoters() *Voters {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *State) GetPreviousVoters() *Voters {
+	if x != nil {
+		return x.PreviousVoters
+	}
+	return nil
+}
+
+func (x *State) GetVotersPosition() *Position {
+	if x != nil {
+		return x.VotersPosition
+	}
+	return nil
+}
+
+func (x *State) GetIsRecoveryAccepted() bool {
+	if x != nil {
+		return x.IsRecoveryAccepted
+	}
+	return false
+}
+
 var File_internal_format_record_recordpb_record_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/format/record/recordpb/record.proto\x12\x13rackswarm.record.v1\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xdd\x01\n" +
+	",internal/format/record/recordpb/record.proto\x12\x13rackswarm.record.v1\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\x1a,internal/format/record/recordpb/voters.proto\"\xdd\x01\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12>\n" +
 	"\x1crack_ingress_bits_per_second\x18\x02 \x01(\x03R\x18rackIngressBitsPerSecond\x12<\n" +
@@ -603,7 +638,7 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x0fchannel_digests\x18\x05 \x03(\v24.rackswarm.record.v1.Attestation.ChannelDigestsEntryR\x0echannelDigests\x1aA\n" +
 	"\x13ChannelDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x80\v\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf5\f\n" +
 	"\x05State\x12\x19\n" +
 	"\bfleet_id\x18\x01 \x01(\tR\afleetId\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
@@ -634,7 +669,11 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x11settings_position\x18\x1d \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10settingsPosition\x12P\n" +
 	"\fattestations\x18( \x03(\v2,.rackswarm.record.v1.State.AttestationsEntryR\fattestations\x12#\n" +
 	"\rremoved_names\x182 \x03(\tR\fremovedNames\x12!\n" +
-	"\fparts_digest\x18< \x01(\fR\vpartsDigest\x1a?\n" +
+	"\fparts_digest\x18< \x01(\fR\vpartsDigest\x123\n" +
+	"\x06voters\x18F \x01(\v2\x1b.rackswarm.record.v1.VotersR\x06voters\x12D\n" +
+	"\x0fprevious_voters\x18G \x01(\v2\x1b.rackswarm.record.v1.VotersR\x0epreviousVoters\x12F\n" +
+	"\x0fvoters_position\x18H \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0evotersPosition\x120\n" +
+	"\x14is_recovery_accepted\x18I \x01(\bR\x12isRecoveryAccepted\x1a?\n" +
 	"\x11AttestationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x15\x10\x16B+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
@@ -664,6 +703,7 @@ var file_internal_format_record_recordpb_record_proto_goTypes = []any{
 	(*Release)(nil),      // 8: rackswarm.record.v1.Release
 	(*Selector)(nil),     // 9: rackswarm.record.v1.Selector
 	(*Channel)(nil),      // 10: rackswarm.record.v1.Channel
+	(*Voters)(nil),       // 11: rackswarm.record.v1.Voters
 }
 var file_internal_format_record_recordpb_record_proto_depIdxs = []int32{
 	7,  // 0: rackswarm.record.v1.Segment.last:type_name -> rackswarm.record.v1.Position
@@ -682,11 +722,14 @@ var file_internal_format_record_recordpb_record_proto_depIdxs = []int32{
 	2,  // 13: rackswarm.record.v1.State.lineage:type_name -> rackswarm.record.v1.Segment
 	7,  // 14: rackswarm.record.v1.State.settings_position:type_name -> rackswarm.record.v1.Position
 	6,  // 15: rackswarm.record.v1.State.attestations:type_name -> rackswarm.record.v1.State.AttestationsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 16: rackswarm.record.v1.State.voters:type_name -> rackswarm.record.v1.Voters
+	11, // 17: rackswarm.record.v1.State.previous_voters:type_name -> rackswarm.record.v1.Voters
+	7,  // 18: rackswarm.record.v1.State.voters_position:type_name -> rackswarm.record.v1.Position
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_record_proto_init() }
@@ -696,6 +739,7 @@ func file_internal_format_record_recordpb_record_proto_init() {
 	}
 	file_internal_format_record_recordpb_channel_proto_init()
 	file_internal_format_record_recordpb_position_proto_init()
+	file_internal_format_record_recordpb_voters_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
