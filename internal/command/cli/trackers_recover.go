@@ -99,6 +99,7 @@ func describeRecovery(recovery *operator.Recovery) string {
 		text.WriteString("Distribution is paused until `rackswarm resume`.\n")
 	}
 	if len(recovery.Histories) > 0 {
+		text.WriteString("A pause, a stricter cap or a cordon of a discarded history stays in effect.\n")
 		fmt.Fprintf(&text, "The caps are: rack ingress %s, rack egress %s, site link %s.\n",
 			bitRate(state.Limits.RackIngressBitsPerSecond), bitRate(state.Limits.RackEgressBitsPerSecond), bitRate(state.Limits.SiteLinkBitsPerSecond))
 	}

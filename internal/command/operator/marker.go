@@ -12,11 +12,7 @@ import (
 	"rackswarm/internal/support/durable"
 )
 
-const (
-	markerMode = 0o644
-	// version2Marker is the content that the second version wrote after a command.
-	version2Marker = "A command with these credentials has changed the fleet.\n"
-)
+const markerMode = 0o644
 
 // historyMarker is a file in the credentials directory with a line "FLEET_ID GROUP_ID ADDRESS..." for each tracker
 // group that has committed a record for it. Trackers that have lost their disks cannot tell their fleet from a new one.
@@ -65,12 +61,12 @@ func (m historyMarker) checkTrackersAreNew(found *trackerDiscovery) error {
 	return nil
 }
 
-// checkConsent returns an error unless the file lets a command other than "trackers init" form a fleet. Unless it is empty or
-// the unused original, a server must have registered too. Keys are often copied before a new fleet's first command.
+// checkConsent returns an error unless the file lets a command other than "trackers init" form a fleet. A copy from before
+// the first command never does, since it cannot tell what its original has done. Once it has a group, a server must have registered too.
 func (m historyMarker) checkConsent(hasServers bool) error {
 	content, err := os.ReadFile(m.getPath())
 	isUnused := strings.TrimSpace(string(content)) == "" || durable.InodeFile(m.getPath()).IsOriginal()
-	if m.directory != "" && (err != nil || string(content) == version2Marker || !isUnused && !hasServers) {
+	if m.directory != "" && (err != nil || !isUnused && (!hasServers || !slices.ContainsFunc(m.readLines(), m.isGroupLine))) {
 		return fmt.Errorf("%s shows no consent to a new fleet: another copy of these keys may have been used, so %w; %s", m.getPath(), errMayHaveHistory, formationAdvice)
 	}
 	return nil

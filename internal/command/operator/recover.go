@@ -40,6 +40,10 @@ type RecoveryOptions struct {
 	newest *record.Record
 	// voters are those of the new epoch.
 	voters record.Voters
+	// records are those of all histories, if there are several.
+	records []*record.Record
+	// hasEmptiedMember is set if a member that stays in the group has an empty or restored disk.
+	hasEmptiedMember bool
 }
 
 // Recovery is the result of RecoverGroup.
@@ -95,7 +99,10 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 	heads = found.addPending(heads)
 	evidence := found.readPlanEvidence(ctx, heads)
 	heads = evidence.applyRollbacks(heads)
-	if recovery.Selected, recovery.Histories, err = found.resolveSelection(ctx, heads, evidence, options); err != nil {
+	if len(heads) > 1 {
+		options.records = o.trackers.ListRecordsOfAllHistories(ctx, found.answered)
+	}
+	if recovery.Selected, recovery.Histories, err = resolveSelection(heads, evidence, options); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	prepared, err := o.prepareRecovery(ctx, found, recovery.Selected, heads, options)
@@ -110,7 +117,7 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 }
 
 // resolveSelection returns the fields of a Recovery that depend on the operator's choice among heads.
-func (d *trackerDiscovery) resolveSelection(ctx context.Context, heads []*record.Record, evidence planEvidence, options RecoveryOptions) (*record.Record, []History, error) {
+func resolveSelection(heads []*record.Record, evidence planEvidence, options RecoveryOptions) (*record.Record, []History, error) {
 	if len(heads) == 1 {
 		return heads[0], nil, checkSelectionInEffect(heads[0], options)
 	}
@@ -118,7 +125,7 @@ func (d *trackerDiscovery) resolveSelection(ctx context.Context, heads []*record
 	if err = cmp.Or(err, evidence.checkReleaseChoices(heads, selected, options.Releases)); err != nil {
 		return nil, nil, err
 	}
-	histories := describeHistories(heads, selected, d.client.ListRecordsOfAllHistories(ctx, d.answered))
+	histories := describeHistories(heads, selected, options.records)
 	for index, head := range heads {
 		histories[index].PossibleRollbacks = evidence.listPossibleRollbacks(head)
 	}
@@ -151,6 +158,9 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 	options.newest, options.voters = found.newest, slices.MaxFunc(found.answered, func(a, b *trackerclient.DiscoveredTracker) int {
 		return cmp.Or(a.Head.ReachableServerCount-b.Head.ReachableServerCount, len(a.Head.Voters.WitnessNames)-len(b.Head.Voters.WitnessNames))
 	}).Head.Voters
+	options.hasEmptiedMember = slices.ContainsFunc(found.answered, func(tracker *trackerclient.DiscoveredTracker) bool {
+		return tracker.IsEmptiedMember && !tracker.HasDiskError
+	})
 	return o.signRecovery(ctx, addresses, selected, heads, options)
 }
 
@@ -167,17 +177,21 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
 		next.Action, next.Trackers, next.RecoveryApproval, next.IsRecoveryAccepted = record.ActionRecoverGroup, newTrackerGroup(addresses), nil, false
 		next.Voters, next.PreviousVoters, next.VotersPosition = options.voters, record.Voters{}, record.Position{}
-		if parent.NeedsRecoveryApproval(*next) || parent.State.ParentDigest == options.newest.GetDigest() && options.newest.NeedsRecoveryApproval(*next) {
+		omitsMajority := parent.NeedsRecoveryApproval(*next) || parent.State.ParentDigest == options.newest.GetDigest() && options.newest.NeedsRecoveryApproval(*next)
+		if omitsMajority || options.hasEmptiedMember && next.Position.Generation == parent.State.Position.Generation {
 			authority, err := options.LoadAuthority()
-			if err != nil {
+			if err != nil && omitsMajority {
 				return fmt.Errorf("a recovery without a majority of the members %q needs --authority-key, since they may have replaced the signing key: %w",
 					parent.State.Trackers.Addresses, err)
+			} else if err != nil {
+				return fmt.Errorf("a recovery with a member that has lost its disk needs --authority-key, since it may have lost a replacement of the signing key: %w", err)
 			}
 			next.ApproveRecovery(authority)
 		}
 		if len(heads) == 1 {
 			return nil
 		}
+		keepRestrictions(next, selected, heads, options.records)
 		return discardHistories(next, selected, heads, options.Releases)
 	}
 	if options.Rotation != nil {

@@ -69,7 +69,7 @@ func recoverByID(selected, discarded *testHistory, releases ...string) (record.S
 	return recoverTestHistories(RecoveryOptions{HistoryID: selected.buildHead().GetHistoryID().String(), Releases: releases}, selected, discarded)
 }
 
-func TestRecoveryTakesEverySettingFromTheSelectedHistory(t *testing.T) {
+func TestRecoveryTakesEveryChannelFromTheSelectedHistory(t *testing.T) {
 	common := new(testHistory).publishRelease("v1", "1")
 	a, b := common.fork().commitRelease("asr", "a=1", "a", false), common.fork().commitRelease(record.DefaultChannel, "v2", "2", true)
 	a.Limits, a.CordonedNames = record.Limits{RackIngressBitsPerSecond: 5, SiteLinkBitsPerSecond: 9}, []string{"x"}

@@ -3,6 +3,7 @@ package operator
 import (
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"testing"
 
@@ -18,6 +19,7 @@ type testSigner struct {
 	t        *testing.T
 	operator *Operator
 	fleet    *credentialstest.Fleet
+	records  *[]*record.Record // that have changed the settings, as the trackers have them
 }
 
 // newTestSigner also returns the first record of a fleet.
@@ -27,7 +29,7 @@ func newTestSigner(t *testing.T) (testSigner, *record.Record) {
 	operator, err := New(Config{Credentials: fleet.Operator, Progress: io.Discard})
 	require.NoError(t, err)
 	t.Cleanup(operator.Close)
-	signer := testSigner{t: t, operator: operator, fleet: fleet}
+	signer := testSigner{t: t, operator: operator, fleet: fleet, records: new([]*record.Record)}
 	return signer, signer.applyChanges(nil, func(next *record.State) error {
 		next.Action, next.Trackers = record.ActionFormGroup, newTrackerGroup([]string{"tracker:7070"})
 		return nil
@@ -41,6 +43,9 @@ func (s testSigner) applyChanges(head *record.Record, changes ...stateChange) *r
 		var err error
 		head, err = s.operator.signChange(s.t.Context(), head, change)
 		require.NoError(s.t, err)
+		if head.State.Action == record.ActionLimit {
+			*s.records = append(*s.records, head)
+		}
 	}
 	return head
 }
@@ -48,7 +53,7 @@ func (s testSigner) applyChanges(head *record.Record, changes ...stateChange) *r
 // recoverHistories returns a recovery that continues selected.
 func (s testSigner) recoverHistories(selected *record.Record, discarded ...*record.Record) *record.Record {
 	s.t.Helper()
-	prepared, err := s.operator.signRecovery(s.t.Context(), selected.State.Trackers.Addresses, selected, record.ListHeads(append(discarded, selected)...), RecoveryOptions{})
+	prepared, err := s.operator.signRecovery(s.t.Context(), selected.State.Trackers.Addresses, selected, record.ListHeads(append(discarded, selected)...), RecoveryOptions{records: *s.records})
 	require.NoError(s.t, err)
 	for _, head := range append(discarded, selected) {
 		require.True(s.t, prepared.child.Includes(head))
@@ -95,6 +100,34 @@ func TestRecoveryKeepsTheCommandsOfASelectedHistoryWithALowerEpoch(t *testing.T)
 		require.Equal(t, []string{record.DefaultChannel}, actual.ListChannelNames())
 		require.Equal(t, cleared.State.Position, actual.GetChannel(record.DefaultChannel).HaltClearedPosition)
 	}
+}
+
+func TestRecoveryKeepsTheStricterOfTwoChanges(t *testing.T) {
+	signer, common := newTestSigner(t)
+	common = signer.applyChanges(common, setLimits(record.Limits{RackIngressBitsPerSecond: 5, SiteLinkBitsPerSecond: 5}, "x"))
+	a := signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 7, SiteLinkBitsPerSecond: 3}, "a", "x"))
+	b := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{SiteLinkBitsPerSecond: 4}, "b", "x"))
+	for _, actual := range []record.State{signer.recoverHistories(a, b).State, signer.recoverHistories(b, a).State} {
+		require.Equal(t, record.Limits{IsPaused: true, RackIngressBitsPerSecond: 7, SiteLinkBitsPerSecond: 3}, actual.Limits)
+		require.Equal(t, []string{"a", "b", "x"}, actual.CordonedNames)
+	}
+}
+
+func TestRecoveryKeepsTheRestrictionsThatTheOtherSideHasNotContradicted(t *testing.T) {
+	signer, common := newTestSigner(t)
+	common = signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5}, "lifted", "unchanged"))
+	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}, "unchanged"), commitTo(record.DefaultChannel, "fix", false))
+	discarded := signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5, SiteLinkBitsPerSecond: 9}, "added", "lifted"))
+	actual := signer.recoverHistories(selected, discarded).State
+	require.Equal(t, record.Limits{SiteLinkBitsPerSecond: 9}, actual.Limits)
+	require.Equal(t, []string{"added", "unchanged"}, actual.CordonedNames)
+}
+
+func TestRecoveryOfAnEmptiedMemberNeedsTheAuthority(t *testing.T) {
+	signer, head := newTestSigner(t)
+	options := RecoveryOptions{hasEmptiedMember: true, LoadAuthority: func() (*credentials.Authority, error) { return nil, os.ErrNotExist }}
+	_, err := signer.operator.signRecovery(t.Context(), head.State.Trackers.Addresses, head, []*record.Record{head}, options)
+	require.ErrorContains(t, err, "has lost its disk needs --authority-key")
 }
 
 func TestRecoveryListsTheDiscardedCommands(t *testing.T) {

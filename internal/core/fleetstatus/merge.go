@@ -101,8 +101,8 @@ func (s nodeSelection) addNodes(nodes []NodeStatus, age time.Duration) {
 		entries := s[owner.Name]
 		isBetter := len(entries) == 0 || compareKnowledge(&owner, &entries[0]) > 0
 		if len(entries) > 0 {
-			owner.SilentTime = min(owner.SilentTime, entries[0].SilentTime)
-			entries[0].SilentTime = owner.SilentTime
+			owner.SilentTime, owner.HasNeverReported = mergeSilence(&owner, &entries[0]), owner.HasNeverReported && entries[0].HasNeverReported
+			entries[0].SilentTime, entries[0].HasNeverReported = owner.SilentTime, owner.HasNeverReported
 		}
 		if isBetter {
 			s[owner.Name], isSelected[owner.Name] = []NodeStatus{owner}, true
@@ -112,6 +112,20 @@ func (s nodeSelection) addNodes(nodes []NodeStatus, age time.Duration) {
 		if duplicate.IsDuplicate && isSelected[duplicate.Name] {
 			s[duplicate.Name] = append(s[duplicate.Name], duplicate)
 		}
+	}
+}
+
+// mergeSilence returns the time since the last report that either source has had, or else the longer time for which one has listened.
+func mergeSilence(a, b *NodeStatus) time.Duration {
+	switch {
+	case a.HasNeverReported && b.HasNeverReported:
+		return max(a.SilentTime, b.SilentTime)
+	case a.HasNeverReported:
+		return b.SilentTime
+	case b.HasNeverReported:
+		return a.SilentTime
+	default:
+		return min(a.SilentTime, b.SilentTime)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // Positions do not order the commands of two histories. The stored records include those of a
-// history that "trackers recover --release" has rejected, whose rollbacks withdraw nothing of the chosen one.
+// history that "trackers recover --release" has rejected, whose rollbacks withdraw nothing that only the chosen one has.
 
 // findRejectedRollouts returns the positions of the rollbacks that the recoveries in records have
 // rejected, and of the rollouts that those withdraw in their own history. records are in ascending order.
@@ -32,7 +32,7 @@ func findRejectedRollouts(records []*record.Record, channelName string) map[reco
 			if isKept {
 				continue
 			}
-			for _, withdrawn := range listWithdrawnPositions(listAncestors(merged, rollback), listAncestors(merged, otherParents...), channelName) {
+			for _, withdrawn := range listWithdrawnPositions(listAncestors(merged, rollback), channelName) {
 				isRejected[withdrawn] = true
 			}
 			isRejected[position] = true
@@ -72,17 +72,11 @@ func hasRollout(channel record.Channel, position record.Position) bool {
 		slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool { return hasPosition(&past.Release) })
 }
 
-// listWithdrawnPositions returns the positions of the rollouts that the rollback at the end of history withdraws, except those of otherHistories.
-func listWithdrawnPositions(history, otherHistories []*record.Record, channelName string) (positions []record.Position) {
-	isShared := map[record.Position]bool{}
-	for _, release := range listActivated(record.Channel{}, otherHistories, channelName) {
-		isShared[release.Position] = true
-	}
+// listWithdrawnPositions returns the positions of the rollouts that the rollback at the end of history withdraws.
+func listWithdrawnPositions(history []*record.Record, channelName string) (positions []record.Position) {
 	activated := listActivated(record.Channel{}, history, channelName)
 	for index := 1; index < len(activated) && activated[index].Name != activated[0].Name; index++ {
-		if position := activated[index].Position; !isShared[position] {
-			positions = append(positions, position)
-		}
+		positions = append(positions, activated[index].Position)
 	}
 	return positions
 }

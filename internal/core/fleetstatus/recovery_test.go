@@ -66,7 +66,7 @@ func newCommonHistory() (*forkedHistory, *record.Record) {
 	return h, h.addRecord(record.ActionPublish, v2, h.addRecord(record.ActionPublish, v1, nil))
 }
 
-func TestRollbackTargetIgnoresARollbackThatARecoveryRejected(t *testing.T) {
+func TestRejectedRollbackWithdrawsOnlyTheReleasesOfItsOwnHistory(t *testing.T) {
 	for name, withdrawnNames := range map[string][]string{"only a rollback": nil, "withdrawn releases": {"a", "b"}} {
 		t.Run(name, func(t *testing.T) {
 			h, common := newCommonHistory()
@@ -75,7 +75,12 @@ func TestRollbackTargetIgnoresARollbackThatARecoveryRejected(t *testing.T) {
 				rejected = h.addRecord(record.ActionPublish, &record.Release{Name: withdrawnName, ManifestDigest: v2.ManifestDigest}, rejected)
 			}
 			rejected = h.addRecord(record.ActionRollback, v1, rejected)
-			require.Equal(t, "v2", h.findRollbackTarget(h.addRecord(record.ActionRecoverGroup, v3, chosen, rejected)))
+			withoutRecovery := &forkedHistory{slices.Clone(h.records)}
+			require.Equal(t, "v1", h.findRollbackTarget(h.addRecord(record.ActionRecoverGroup, v3, chosen, rejected)))
+
+			h = withoutRecovery
+			chosen = h.addRecord(record.ActionPublish, v3, h.addRecord(record.ActionPublish, &record.Release{Name: "fix", ManifestDigest: v2.ManifestDigest}, chosen))
+			require.Equal(t, "fix", h.findRollbackTarget(h.addRecord(record.ActionRecoverGroup, v3, chosen, rejected)))
 		})
 	}
 }

@@ -19,6 +19,9 @@ const AbsenceTimeout = 5 * time.Second
 // Snapshot is what one or more trackers know about the fleet at one moment: the
 // newest record, and the last report of each node. It is immutable.
 type Snapshot struct {
+	// SilentOutsiders are the trackers that a command lists, which are not members of the group and have timed out.
+	SilentOutsiders []string
+
 	// State omits the lapsed publications, and has the rollbacks that Controller has started. It is zero if the fleet has no record.
 	State record.State
 	// Controller is the newest state that any of Trackers has.
@@ -52,6 +55,8 @@ type NodeStatus struct {
 	UnreachableReason string
 	// HasClosedSession is set if the node has exited or died, rather than timed out.
 	HasClosedSession bool
+	// HasNeverReported is set if it has not reported since the tracker started, so that SilentTime is a lower bound.
+	HasNeverReported bool
 	// HasDeparted is set from a clean shutdown until the node returns. IsEphemeral is set for a node
 	// that a clean shutdown, or silence, removes from the fleet.
 	HasDeparted, IsEphemeral bool
@@ -133,7 +138,8 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 			IsReachable: node.GetUnreachableReason() == "", UnreachableReason: node.GetUnreachableReason(),
 			SilentTime: time.Duration(node.GetSilentMilliseconds()) * time.Millisecond, IsConfirmed: node.GetIsConfirmed(),
 			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(), HasClosedSession: node.GetHasClosedSession(),
-			HasDeparted: node.GetMember().GetHasDeparted() && node.GetUnreachableReason() != "", IsEphemeral: node.GetMember().IsEphemeral(),
+			HasNeverReported: node.GetHasNeverReported(),
+			HasDeparted:      node.GetMember().GetHasDeparted() && node.GetUnreachableReason() != "", IsEphemeral: node.GetMember().IsEphemeral(),
 		}
 	}
 	snapshot.sortNodes()

@@ -138,9 +138,10 @@ func (t *Table) Register(registration Registration) error {
 	}
 	added := trackerpb.NewMember(registration.Member)
 	added.Channels, added.ExpireAfterMilliseconds = registration.Channels, uint64(registration.ExpireAfter.Milliseconds())
-	if added.Generation = t.FindEntry(registration.Name).GetGeneration() + 1; added.IsEphemeral() {
+	if added.IsEphemeral() {
 		added.ShardEpoch = t.findShard(registration.Name).epoch
 	}
+	added.Generation = computeGeneration(t.FindEntry(registration.Name), added)
 	return t.mergeEntry(added)
 }
 
@@ -153,7 +154,8 @@ func (t *Table) MarkDeparted(name string, position record.Position) error {
 		return fmt.Errorf("mark node %q as departed: it is not a member", name)
 	}
 	departed := proto.CloneOf(t.FindEntry(name))
-	departed.Generation, departed.HasDeparted, departed.DeparturePosition = departed.GetGeneration()+1, true, record.EncodePosition(position)
+	departed.HasDeparted, departed.DeparturePosition = true, record.EncodePosition(position)
+	departed.Generation = computeGeneration(t.FindEntry(name), departed)
 	return t.mergeEntry(departed)
 }
 
@@ -179,10 +181,10 @@ func (t *Table) Remove(name string) error { return t.RemoveWithCause(name, Remov
 func (t *Table) RemoveWithCause(name string, cause RemovalCause) error {
 	current := t.FindEntry(name)
 	tombstone := &trackerpb.Member{
-		Name: name, IsRemoved: true, Generation: current.GetGeneration() + 1, RemovalCause: uint32(cause),
+		Name: name, IsRemoved: true, RemovalCause: uint32(cause),
 		ExpireAfterMilliseconds: current.GetExpireAfterMilliseconds(), ShardEpoch: current.GetShardEpoch(),
 	}
-	if current.IsEphemeral() {
+	if tombstone.Generation = computeGeneration(current, tombstone); current.IsEphemeral() {
 		return cmp.Or(t.mergeEntry(tombstone), t.compactShard(name))
 	}
 	if len(t.tombstones) > 0 {
@@ -256,9 +258,21 @@ func compareEntries(a, b entry) int {
 	return -1
 }
 
+// computeGeneration returns the generation with which next follows current, which may be nil. Trackers change one entry
+// concurrently, so its low bits depend on the fields that hashEntry omits. They also put a tombstone above any concurrent entry.
+func computeGeneration(current, next *trackerpb.Member) uint64 {
+	const lowBitCount = 24
+	lowBits := xxhash.Sum64(fmt.Appendf(nil, "%q\n%s\n%d\n%t\n%d\n%d", next.GetChannels(), next.GetLabels(), next.GetExpireAfterMilliseconds(),
+		next.GetHasDeparted(), next.GetDeparturePosition().GetNonce(), next.GetRemovalCause())) % (1 << (lowBitCount - 2))
+	if next.GetIsRemoved() {
+		lowBits |= 1 << (lowBitCount - 1)
+	}
+	return (current.GetGeneration()>>lowBitCount+1)<<lowBitCount | lowBits
+}
+
 // hashEntry hashes a text form, because protobuf encodings are not canonical.
-// Valid fields contain no newline. It omits the channels and later fields, which change only with the
-// generation, so that a node which does not know them computes the same digest.
+// Valid fields contain no newline. It omits the channels and later fields, which the
+// generation covers, so that a node which does not know them computes the same digest.
 func hashEntry(member *trackerpb.Member) uint64 {
 	return xxhash.Sum64(fmt.Appendf(nil, "%s\n%s\n%s\n%s\n%t\n%d\n%t", member.GetName(), member.GetSite(), member.GetRack(),
 		member.GetAddress(), member.GetIsOrigin(), member.GetGeneration(), member.GetIsRemoved()))

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -125,4 +126,34 @@ func TestChannelsReplicateWithTheirEntry(t *testing.T) {
 		require.True(t, second.IsRegistered(registration))
 	}
 	require.Error(t, first.Register(Registration{Member: member, Channels: []string{"no/channel"}}))
+}
+
+func TestConcurrentChangesOfOneEntryConverge(t *testing.T) {
+	member := topology.Member{Name: "a", Address: "a.invalid:1", Location: topology.Location{Site: "s", Rack: "r"}}
+	changes := []func(*Table) error{
+		func(table *Table) error { return table.MarkDeparted("a", record.Position{Sequence: 1}) },
+		func(table *Table) error {
+			return table.Register(Registration{Member: member, Channels: []string{"new"}})
+		},
+		func(table *Table) error {
+			return table.Register(Registration{Member: member, Channels: []string{"newer"}})
+		},
+		func(table *Table) error { return table.RemoveWithCause("a", RemovalExpired) },
+		func(table *Table) error { return table.Remove("a") },
+	}
+	for index, change := range changes {
+		for _, otherChange := range changes[:index] {
+			var first, second Table
+			require.NoError(t, first.Register(Registration{Member: member, Channels: []string{"old"}}))
+			require.NoError(t, second.MergeTable(&first))
+			require.NoError(t, change(&first))
+			require.NoError(t, otherChange(&second))
+			require.NotEqual(t, first.GetDigest(), second.GetDigest(), "replicas exchange entries only if their digests differ")
+			isRemoved := first.IsRemoved("a")
+			require.NoError(t, first.MergeTable(&second))
+			require.NoError(t, second.MergeTable(&first))
+			require.Equal(t, first.FindEntry("a").String(), second.FindEntry("a").String())
+			require.Equal(t, isRemoved, first.IsRemoved("a"))
+		}
+	}
 }

@@ -54,10 +54,15 @@ func (s *State) ApproveRecovery(authority *credentials.Authority) {
 
 // CheckRecoveryApproval returns an error if child lacks an approval that it needs as a child of r.
 func (r *Record) CheckRecoveryApproval(trusted *credentials.Credentials, child *Record) error {
-	if r.NeedsRecoveryApproval(child.State) && !trusted.VerifyApproval(child.State.encodeApprovalSubject(), child.State.RecoveryApproval) {
+	if r.NeedsRecoveryApproval(child.State) && !child.HasRecoveryApproval(trusted) {
 		return fmt.Errorf("%s leaves out a majority of the members %q, and the authority key has not approved it", child.Describe(), r.State.Trackers.Addresses)
 	}
 	return nil
+}
+
+// HasRecoveryApproval reports whether the authority has approved r, which is a recovery.
+func (r *Record) HasRecoveryApproval(trusted *credentials.Credentials) bool {
+	return trusted.VerifyApproval(r.State.encodeApprovalSubject(), r.State.RecoveryApproval)
 }
 
 func (s State) encodeApprovalSubject() []byte {

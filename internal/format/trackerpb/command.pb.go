@@ -443,6 +443,8 @@ type Discovery struct {
 	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
 	// A write to its disk has failed, or hangs.
 	HasDiskError bool `protobuf:"varint,6,opt,name=has_disk_error,json=hasDiskError,proto3" json:"has_disk_error,omitempty"`
+	// It is a member whose disk was empty or restored, and no working group has confirmed it since.
+	IsEmptiedMember bool `protobuf:"varint,30,opt,name=is_emptied_member,json=isEmptiedMember,proto3" json:"is_emptied_member,omitempty"`
 	// The --fleet flags of the tracker and of its nodes, distinct and in ascending order.
 	PinnedFleetNames []string `protobuf:"bytes,40,rep,name=pinned_fleet_names,json=pinnedFleetNames,proto3" json:"pinned_fleet_names,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -517,6 +519,13 @@ func (x *Discovery) GetConfiguredAddresses() []string {
 func (x *Discovery) GetHasDiskError() bool {
 	if x != nil {
 		return x.HasDiskError
+	}
+	return false
+}
+
+func (x *Discovery) GetIsEmptiedMember() bool {
+	if x != nil {
+		return x.IsEmptiedMember
 	}
 	return false
 }
@@ -688,7 +697,7 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
 	"\fProbeRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xb1\x02\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xdd\x02\n" +
 	"\tDiscovery\x12.\n" +
 	"\x04head\x18\x01 \x01(\v2\x1a.rackswarm.tracker.v1.HeadR\x04head\x12\x1d\n" +
 	"\n" +
@@ -696,7 +705,8 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelope\x12#\n" +
 	"\rown_addresses\x18\x04 \x03(\tR\fownAddresses\x121\n" +
 	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\x12$\n" +
-	"\x0ehas_disk_error\x18\x06 \x01(\bR\fhasDiskError\x12,\n" +
+	"\x0ehas_disk_error\x18\x06 \x01(\bR\fhasDiskError\x12*\n" +
+	"\x11is_emptied_member\x18\x1e \x01(\bR\x0fisEmptiedMember\x12,\n" +
 	"\x12pinned_fleet_names\x18( \x03(\tR\x10pinnedFleetNames\"\xa0\x01\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12'\n" +

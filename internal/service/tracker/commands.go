@@ -111,6 +111,7 @@ func (t *Tracker) getDiscovery(ctx context.Context, _ *trackerpb.Empty) (*tracke
 	}
 	discovery := &trackerpb.Discovery{
 		Head: head, ProcessId: t.group.GetProcessID(), PendingEnvelope: t.group.GetPending().GetEnvelope(), HasDiskError: t.group.GetView().DiskError != nil,
+		IsEmptiedMember: t.isEmptiedMember(),
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

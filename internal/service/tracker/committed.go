@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/format/record"
 )
 
@@ -43,11 +44,15 @@ func (t *Tracker) checkRecoveryBase(ctx context.Context, parent, submitted *reco
 	}
 	heads := slices.DeleteFunc(t.listCommittedHeads(), func(head *record.Record) bool { return !submitted.Includes(head) })
 	heads = record.ListHeads(append(heads, newest)...)
+	isEmptiedMember := t.isEmptiedMember()
 	checkBase := func(base *record.Record) error {
 		for _, head := range heads {
 			if head.Signer.Generation > base.Signer.Generation || hasCommandAfter(head, base) || hasCommandAfter(head, parent) {
 				return fmt.Errorf("%s does not continue %s", submitted.Describe(), head.Describe())
 			}
+		}
+		if isEmptiedMember && submitted.Signer.Generation == base.Signer.Generation && !submitted.HasRecoveryApproval(t.credentials) {
+			return fmt.Errorf("the tracker may have lost a replacement of the signing key with its disk, and the authority key has not approved %s", submitted.Describe())
 		}
 		return base.CheckRecoveryApproval(t.credentials, submitted)
 	}
@@ -62,6 +67,16 @@ func (t *Tracker) checkRecoveryBase(ctx context.Context, parent, submitted *reco
 	default:
 		return fmt.Errorf("no node or tracker that this tracker reaches holds a record that %s continues", submitted.Describe())
 	}
+}
+
+// isEmptiedMember returns that field of trackerpb.Discovery. It must not be called with t.mutex held.
+func (t *Tracker) isEmptiedMember() bool {
+	t.learnOwnAddress()
+	// A member of a recovery on offer, which the view lists, has lost nothing unless it was one before.
+	members := t.ledger.GetNewest().GetState().Trackers
+	return t.hasLostDisk.Load() && slices.ContainsFunc(t.group.GetView().Members, func(member consensus.Member) bool {
+		return member.IsSelf && members.HasMember(member.Address)
+	})
 }
 
 // hasCommandAfter reports whether head descends from ancestor through a record that is not provisional.

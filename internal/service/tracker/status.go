@@ -78,7 +78,7 @@ func (t *Tracker) describeName(member *trackerpb.Member, probeNumber uint64, now
 	describeProcess := func(member *trackerpb.Member, status *report) *trackerpb.NodeStatus {
 		described := &trackerpb.NodeStatus{
 			Member: member, Details: status.details, Progress: status.progress, IsConfirmed: status.probeNumber >= probeNumber,
-			SilentMilliseconds: t.measureSilence(status, now).Milliseconds(),
+			SilentMilliseconds: t.measureSilence(status, now).Milliseconds(), HasNeverReported: status.receivedAt.IsZero(),
 		}
 		for _, rate := range status.rates {
 			described.BytesPerSecond = append(described.BytesPerSecond, rate.meter.getRate())

@@ -39,6 +39,8 @@ type DiscoveredTracker struct {
 	// VotingMembers are those of them that lead the group, or follow its leader.
 	VotingMembers []string
 	HasDiskError  bool
+	// IsEmptiedMember is as in trackerpb.Discovery.
+	IsEmptiedMember bool
 	// PinnedFleetNames are the --fleet flags of the tracker and of its nodes.
 	PinnedFleetNames []string
 
@@ -102,7 +104,8 @@ func (c *Client) requestDiscovery(ctx context.Context, address string) (tracker 
 	}
 	tracker = &DiscoveredTracker{
 		Addresses: []string{address}, NodeAddresses: response.GetOwnAddresses(), ConfiguredAddresses: response.GetConfiguredAddresses(),
-		HasDiskError: response.GetHasDiskError(), PinnedFleetNames: response.GetPinnedFleetNames(), processID: response.GetProcessId(),
+		HasDiskError: response.GetHasDiskError(), IsEmptiedMember: response.GetIsEmptiedMember(),
+		PinnedFleetNames: response.GetPinnedFleetNames(), processID: response.GetProcessId(),
 	}
 	for _, member := range response.GetHead().GetGroup().GetMembers() {
 		role := consensus.Role(member.GetRole())

@@ -35,8 +35,13 @@ func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*f
 		}
 		return c.selectSnapshotGracePeriod(snapshot)
 	}
+	var isSilentByAddress sync.Map
 	snapshots, err := callTrackersWithGrace(ctx, c.addresses, selectGracePeriod, func(ctx context.Context, address string) (fleetstatus.AgedSnapshot, error) {
 		snapshot, err := c.readSnapshot(ctx, address)
+		isSilentByAddress.LoadOrStore(address, err != nil && ctx.Err() != nil)
+		if err == nil {
+			isSilentByAddress.Store(address, false)
+		}
 		return fleetstatus.AgedSnapshot{Snapshot: snapshot}, err
 	})
 	c.hasAwaitedOutsiders.Store(true)
@@ -51,7 +56,13 @@ func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*f
 	if c.dialer.GetCredentials().CountRevokedSerials() > revokedCount { // A revoked tracker may be among those that answered.
 		return c.GetSufficientSnapshot(ctx, isSufficient)
 	}
-	return c.history.mergeSnapshots(snapshots, fleetstatus.AgedSnapshot{})
+	merged, err := c.history.mergeSnapshots(snapshots, fleetstatus.AgedSnapshot{})
+	for _, address := range c.addresses {
+		if isSilent, _ := isSilentByAddress.Load(address); err == nil && isSilent == true && len(merged.State.Trackers.Addresses) > 0 && !merged.State.Trackers.HasMember(address) {
+			merged.SilentOutsiders = append(merged.SilentOutsiders, address)
+		}
+	}
+	return merged, err
 }
 
 // selectSnapshotGracePeriod is longer after a stale snapshot, if a tracker that can commit has answered an earlier call.

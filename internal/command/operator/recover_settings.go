@@ -1,0 +1,41 @@
+package operator
+
+import (
+	"slices"
+
+	"rackswarm/internal/format/record"
+)
+
+// keepRestrictions gives next, which has the settings of selected, each pause, cap and cordon that another of heads has
+// added since its fork, unless next is stricter. records are those that the trackers have. It lifts no restriction,
+// and takes none from another fleet or from a replaced key, which may be stolen.
+func keepRestrictions(next *record.State, selected *record.Record, heads, records []*record.Record) {
+	for _, head := range heads {
+		if head == selected || head.Signer.Generation < selected.Signer.Generation || !head.SharesAncestryWith(selected) {
+			continue
+		}
+		// Without the record at the fork, an older one makes more restrictions look new.
+		var fork *record.Record
+		for _, stored := range records {
+			if record.ComparePositions(stored, fork) > 0 && head.DescendsFrom(stored) && selected.DescendsFrom(stored) {
+				fork = stored
+			}
+		}
+		base, limits := fork.GetState(), head.State.Limits
+		next.Limits = record.Limits{
+			IsPaused:                 next.Limits.IsPaused || limits.IsPaused && !base.Limits.IsPaused,
+			RackIngressBitsPerSecond: selectCap(next.Limits.RackIngressBitsPerSecond, limits.RackIngressBitsPerSecond, base.Limits.RackIngressBitsPerSecond),
+			RackEgressBitsPerSecond:  selectCap(next.Limits.RackEgressBitsPerSecond, limits.RackEgressBitsPerSecond, base.Limits.RackEgressBitsPerSecond),
+			SiteLinkBitsPerSecond:    selectCap(next.Limits.SiteLinkBitsPerSecond, limits.SiteLinkBitsPerSecond, base.Limits.SiteLinkBitsPerSecond),
+		}
+		next.CordonedNames = record.MergeNames(next.CordonedNames, slices.DeleteFunc(slices.Clone(head.State.CordonedNames), base.IsCordoned))
+	}
+}
+
+// selectCap returns discarded if it differs from base, and is stricter than selected. A cap of 0 is unlimited.
+func selectCap(selected, discarded, base int64) int64 {
+	if discarded != base && discarded != 0 && (selected == 0 || discarded < selected) {
+		return discarded
+	}
+	return selected
+}
