@@ -128,6 +128,10 @@ func TestRestartedHolderSuppliesEmptyPeersWithoutTracker(t *testing.T) {
 		}
 		fleet.runOnHost(index+1, agent.Start)
 	}
+	for _, agent := range fleet.Agents[1:] {
+		agent.WaitForStderr("release sealed")
+	}
+	fleet.runOnHost(0, fleet.Trackers[0].Start) // The origin alone may have confirmed a later command.
 	for _, agent := range fleet.Agents {
 		waitUntilCurrentExists(t, agent)
 	}

@@ -38,14 +38,18 @@ func TestRolloutStartsFromOneServerWithoutTrackerAndOrigin(t *testing.T) {
 		node.Kill()
 	}
 
-	// Three of five nodes are a quorum, so they catch up before any of them has seen v2.
+	// The origin and the holder may have confirmed anything, so the servers only download until a tracker returns.
 	for _, agent := range others {
 		agent.Start()
 	}
 	for _, agent := range others {
-		agent.WaitForStderr("caught up with the fleet")
+		agent.WaitForStderr("have not answered: origin-1, agent-1")
 	}
 	holder.Start()
+	for _, agent := range others {
+		WaitUntil(t, "the server has sealed v2", func() bool { return strings.Count(agent.ReadStderr(), "release sealed") >= 2 })
+	}
+	fleet.Trackers[0].Start()
 	waitForRelease("v2", source, others...)
 }
 

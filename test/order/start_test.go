@@ -91,7 +91,6 @@ func startFleetWithEarlyBackup(t *testing.T) *fleet {
 	t.Helper()
 	f := newFleet(t, oneSite)
 	e2e.CopyTree(t, f.getPath("credentials", "operator"), f.getPath("backup"))
-	e2e.CopyTree(t, f.getPath("backup"), f.getPath("credentials", "operator"))
 	f.startWithFirstRelease()
 	killNodes(f.listNodes()...)
 	return f
@@ -103,6 +102,14 @@ func TestBackupFromBeforeTheFirstCommandStartsNoHistoryWithoutAServer(t *testing
 	rebuildNodes(f.trackers[0], f.origins[0])
 	f.origins[0].WaitForStderr("caught up")
 	requireRefused(t, f.runCommand(0, "pause", "--credentials", f.getPath("backup")), "another copy of these keys")
+}
+
+func TestBackupFromBeforeTheFirstCommandStartsNoHistoryWithAnEmptiedServer(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithEarlyBackup(t)
+	rebuildNodes(f.trackers[0], f.agents[0])
+	f.waitUntilReachable(f.agents[0])
+	requireRefused(t, f.runCommand(0, "pause", "--credentials", f.getPath("backup")), "another copy of these keys", "trackers init")
 }
 
 func TestDirectoryOfTheSecondVersionStartsNoHistory(t *testing.T) {

@@ -1,6 +1,8 @@
 package order
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -46,6 +48,56 @@ func TestFleetWithMostServersDownAcceptsCommandsAndFinishesFromOneCopy(t *testin
 	}
 }
 
+func TestServersFinishAfterTheOriginIsLostAndTheTrackerHasRestarted(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	killNodes(f.agents[1:]...)
+	f.publish(0, "v2").RequireSuccess(t)
+	f.waitUntilActive("v2", f.agents[0])
+	killNodes(f.origins[0], f.trackers[0], f.agents[0])
+	startNodes(slices.Concat(f.trackers, f.agents)...)
+	f.waitUntilActive("v2", f.agents...)
+	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+}
+
+func TestRecordOnAMinorityOfTheServersIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	killNodes(f.origins[0], f.agents[0], f.agents[1])
+	requireUnknown(t, f.runCommand(0, "pause", "--json"), "only 1 of 3 servers", "start origin-0, agent-0, agent-1")
+	f.runCommand(0, "remove-node", "agent-0").RequireSuccess(t)
+	f.runCommand(0, "resume").RequireSuccess(t)
+}
+
+func TestRemovalOfANodeSurvivesTheTrackersDisk(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	remaining := slices.Concat(f.origins, f.agents[1:])
+	killNodes(slices.Concat(f.origins, f.agents)...)
+	requireUnknown(t, f.runCommand(0, "remove-node", "agent-0", "--json"), "no server or origin has stored it")
+	startNodes(remaining...)
+	f.runCommand(0, "remove-node", "agent-0").RequireSuccess(t)
+	killNodes(append(remaining, f.trackers...)...)
+	rebuildNodes(f.trackers...)
+	startNodes(remaining...)
+	f.runCommand(0, "resume").RequireSuccess(t)
+	require.Len(t, f.getStatus().Servers, 2)
+}
+
+func TestTrackerWithoutARecordDoesNotStandForTheGroup(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	f.publish(0, "v2", "--wait").RequireSuccess(t)
+	members, empty := slices.Clone(f.trackers), f.addTracker(0)
+	startTrackers(empty)
+	empty.WaitForStderr("caught up")
+	f.runCommand(0, "rollback", "--previous", "--wait").RequireSuccess(t)
+
+	killNodes(members[1], members[2], f.agents[0])
+	requireRefused(t, f.runCommand(0, "remove-node", "agent-0"), "nothing was changed")
+	require.Len(t, f.getStatus().Servers, 3)
+}
+
 func TestReplacedTrackerResumesAfterMostServersHaveDeparted(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
@@ -71,12 +123,15 @@ func TestReplacedTrackerResumesAfterMostServersHaveDeparted(t *testing.T) {
 func TestReplacedTrackerNamesADeadOriginAndWaitsForARecovery(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
-	killNodes(f.origins[0], f.trackers[0])
+	killNodes(f.origins[0], f.agents[0], f.trackers[0])
 	rebuildNodes(f.trackers...)
-	f.waitForStatus("have not answered: origin-0;")
+	f.waitForStatus("have not answered: origin-0, agent-0;")
+	withoutAuthority := f.copyCredentials()
+	require.NoError(t, os.RemoveAll(filepath.Join(withoutAuthority[1], "authority.key")))
+	requireRefused(t, f.runCommand(0, append([]string{"trackers", "recover"}, withoutAuthority...)...), "has lost its disk needs --authority-key")
 	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
 	f.runCommand(0, "resume").RequireSuccess(t)
-	startNodes(f.origins...)
+	startNodes(f.origins[0], f.agents[0])
 	f.requireFinal("v1")
 }
 

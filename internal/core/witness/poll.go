@@ -66,7 +66,7 @@ func (t tally) isCovered(names []string, trusted map[string]bool) bool {
 	return countPresent(names, trusted) == len(names) && countPresent(names, t.continuous) > 0
 }
 
-// checkQuorum succeeds if every voter has answered, or trusted has the witnesses, or it has most servers and every origin is intact.
+// checkQuorum succeeds if every voter has answered, or trusted has every server or every witness, or it has most servers and every origin is intact.
 // trustCondition describes the servers in trusted.
 func (t tally) checkQuorum(trusted map[string]bool, trustCondition string) error {
 	names := slices.Concat(t.OriginNames, t.ServerNames)
@@ -79,7 +79,9 @@ func (t tally) checkQuorum(trusted map[string]bool, trustCondition string) error
 	switch {
 	case t.IsEmpty():
 		return ErrNoNode
-	case len(missing) == 0, hasServerMajority && countPresent(t.OriginNames, t.intact) == len(t.OriginNames), t.areNamed && t.isCovered(t.WitnessNames, trusted):
+	case len(missing) == 0, hasServerMajority && countPresent(t.OriginNames, t.intact) == len(t.OriginNames):
+		return nil
+	case t.isCovered(t.ServerNames, trusted), t.areNamed && t.isCovered(t.WitnessNames, trusted):
 		return nil
 	default:
 		return fmt.Errorf("%s, and %d of %d nodes may hold a later command but have not answered: %s",
@@ -105,14 +107,11 @@ func (p Poll) hasRecord() bool { return p.Newest.Position != record.Position{} }
 
 // CheckQuorum returns an error unless a holder of every confirmed record has answered, so that a node may activate.
 func (p Poll) CheckQuorum() error {
-	switch count := p.countAnswers(); {
-	case !p.hasRecord():
+	if !p.hasRecord() {
 		return p.checkNewFleet()
-	case count.isCovered(count.ServerNames, count.intact):
-		return nil
-	default:
-		return count.checkQuorum(count.intact, "from an intact disk")
 	}
+	count := p.countAnswers()
+	return count.checkQuorum(count.intact, "from an intact disk")
 }
 
 // CheckResumption returns an error unless trackers that have restarted may accept commands again.

@@ -102,8 +102,7 @@ func (t *Tracker) detectStaleDisk(adopted *record.Record) {
 
 // learnOwnAddress tells the group at which addresses the nodes reach a tracker that cannot dial itself. It must not be called with t.mutex held.
 func (t *Tracker) learnOwnAddress() {
-	members := t.group.GetView().Members
-	if len(members) == 0 || slices.ContainsFunc(members, func(member consensus.Member) bool { return member.IsSelf }) {
+	if !t.ledger.GetNewest().HasGroup() || slices.ContainsFunc(t.group.GetView().Members, func(member consensus.Member) bool { return member.IsSelf }) {
 		return
 	}
 	t.mutex.Lock()

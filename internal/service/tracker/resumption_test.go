@@ -173,6 +173,34 @@ func TestSnapshotOfTheTrackerDoesNotResumeWithoutAHolder(t *testing.T) {
 	})
 }
 
+func TestEmptiedMemberCommitsNoRecoveryWithoutTheAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		nodes := f.startFleet(2)
+		parent := f.runCommand()
+		checkRecovery := func(isApproved bool) error {
+			next, err := record.DeriveChild(f.fleet.Operator, parent)
+			require.NoError(t, err)
+			next.Action, next.Position.Epoch, next.Trackers.ID = record.ActionRecoverGroup, 1, 2
+			if isApproved {
+				next.ApproveRecovery(f.fleet.Authority)
+			}
+			recovery, err := record.Sign(f.fleet.Operator, next)
+			require.NoError(t, err)
+			nodes[0].session.hello.TrackerAddress = "production:7070"
+			return f.checkRecoveryBase(t.Context(), parent, recovery)
+		}
+		f.restartIntact()
+		require.Error(t, f.checkResumptionWith(nodes[0]))
+		require.NoError(t, checkRecovery(false))
+
+		f.restart(t.TempDir())
+		require.Error(t, f.checkResumptionWith(nodes[0]))
+		require.NoError(t, checkRecovery(true))
+		require.ErrorContains(t, checkRecovery(false), "the authority key has not approved")
+	})
+}
+
 func TestOnlyTheSoleMemberTakesALaterRecordForAStaleDisk(t *testing.T) {
 	for trackerAddress, expected := range map[string]bool{"production:7070": true, "removed:7070": false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -1,7 +1,10 @@
 package trackerclient
 
 import (
+	"fmt"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +31,26 @@ func TestNodeThatListsTwoFleetsCarriesNoPeersOfTheOneWithoutARecord(t *testing.T
 		return len(fleet.Servers) == 1
 	})
 	require.Equal(t, []string{staging}, node.ListFleetTrackerAddresses())
+}
+
+func TestReadNamesASilentTrackerOutsideTheGroup(t *testing.T) {
+	t.Parallel()
+	f, member, refusing := newFixture(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)
+	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	f.startTracker(member)
+	first, err := record.Sign(f.Operator, record.State{Position: record.Position{Sequence: 1}, Trackers: record.TrackerGroup{ID: 1, Addresses: []string{member}}})
+	require.NoError(t, err)
+	_, err = f.startNode("server", t.TempDir(), member).config.Ledger.Accept(first.Envelope)
+	require.NoError(t, err)
+	e2e.WaitUntil(t, "the tracker has the record", func() bool {
+		head, err := f.newClient(member).GetHead(t.Context())
+		return err == nil && head.HasGroup()
+	})
+
+	snapshot, err := f.newClient(member, silent.Addr().String(), refusing).GetSnapshot(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{silent.Addr().String()}, snapshot.SilentOutsiders)
+	require.Contains(t, fmt.Sprint(snapshot.ListWarnings(time.Now())), "may belong to another fleet")
 }
