@@ -23,7 +23,7 @@ Only the chosen options were built.
 
 ## What it costs
 
-A pause, cap or cordon of a discarded side ends, even if the other side never touched it. The recovery lists those commands, and counts the ones whose records no tracker has.
+A `resume`, `uncordon` or looser cap of a discarded side ends, while [its restrictions stay](bugs/recovery-ended-cordon-and-cap.md). The recovery lists that side's commands, and counts the ones whose records no tracker has.
 A script that ran `trackers recover` after a fork of settings now stops until it names a history.
 
 ## What failed

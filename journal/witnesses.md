@@ -1,77 +1,73 @@
-# Witnesses
+# Witnesses and voters
 
 ## Problem
 
-A command needed a copy on half of all servers ever seen, and restarted trackers needed answers from more than half. The two sets intersect, so no tracker disk had to be trusted.
-A model stopped 5 of 9 agents cleanly, and `publish` and `rollback` ended as `unknown`. Full Btrfs volumes on most servers [did the same](bugs/full-btrfs-stores-only-one-record.md).
+Trackers need no backup, so the nodes keep each confirmed command. Every set of nodes that can confirm a command must therefore intersect every set from which a restarted tracker or server takes the newest record.
+Two cases must also work: a command while most servers are down and an origin runs; and the end of its rollout after that origin is lost, the tracker has restarted and the servers have started.
 
-## Options
+## Designs
 
-| Option | Result |
+| Design | Result |
 |---|---|
-| Omit departed servers from the count | On paper. It does nothing for killed ones. |
+| Half of all servers ever seen confirm, and more than half resume | The first. It is safe, but a model stopped 5 of 9 agents cleanly, and `publish` and `rollback` ended as `unknown`. Full Btrfs volumes [did the same](bugs/full-btrfs-stores-only-one-record.md). |
 | Five witnesses, replaced only with a majority of the old set | On paper. It is safe, but three dead servers stop all commands. |
-| Five witnesses, replaced by any command, whose majority lets any tracker resume | On paper. Replaced witnesses do not know that they were replaced, so they confirm their old record to an emptied tracker. |
-| The same, but emptied trackers wait for every node | Built first. Three existing process tests failed, which replace a tracker while one server is dead. A large fleet always has one. |
-| The same, but a majority that has kept running suffices too | Chosen |
+| Five witnesses that any command replaces; trackers trust their disks; exited servers do not count | The second. Confirmation became easier, and resumption no stricter. Commands were lost with [a snapshot, a new origin or a container](bugs/confirmed-command-lost-with-snapshot-or-new-node.md), [an ephemeral server](bugs/ephemeral-server-confirmed-a-command.md) and [a closed connection](bugs/closed-connection-counted-as-exit.md). |
+| Voters in the membership table, by the position at which they joined | On paper. Nodes store that table later than the record, and trackers change it without consensus. |
+| Only reachable nodes are voters | On paper. After a command during maintenance, the loss of the one server that had run would stop commands although the origin runs. |
+| Voters in the record, with witnesses among them | Chosen |
 
 ## Rule
 
-Each record names up to five witnesses. The tracker proposes them in the head, the command signs them, and Raft commits them. A command waits for their majority, or else up to 3 s for every reachable node.
+A record names up to 32 origins and 32 ordinary servers as voters, and up to five of them as witnesses. The tracker proposes them, and an operator's command signs them.
 
-Trackers now trust their disks unless they detect a loss, by the marker and the inode file that agents use. Intact disks of half of the members intersect every Raft majority. The witnesses, or most servers if those have died since the last command, are a second check against a restore that was not detected.
+| A record is confirmed by | A process resumes from |
+|---|---|
+| Half of the servers, or an origin | Every origin, and more than half of the servers |
+| A server, unless all have exited | Every server, if one is *continuous* |
+| A witness, unless all have exited | Every witness, if one is continuous |
 
-Without such disks, trackers resume in either of two cases:
+A confirmation needs all three conditions on the left. A resumption needs one on the right, which intersects the condition beside it; or else an answer from every voter.
+A process is continuous once it has caught up. One that has exited is not continuous again before it has the record. An exit is an announced departure, or a closed connection and a refused dial.
 
-1. Every node has answered.
-2. Every origin has answered from an intact disk, and more than half of the servers from a *continuous* process: one that has caught up with a working group.
+Answers count only from intact disks, and only a working group ends the loss of a disk. For emptied trackers, servers count only if they are continuous, which covers [a server's undetected snapshot](bugs/restored-server-counted-as-intact.md).
 
-A command is confirmed only if an origin has stored it, or at least half of the servers have stored it or have exited. A server that has exited is not continuous again before it has the record. So the nodes of case 2 include a holder.
-`TestResumptionFindsEveryConfirmedRecord` checks every combination for the 70 fleets of four origins, servers, departing and ephemeral nodes, and for two fleets of five. All 126 fleets of five passed too, but took 44 s with the race detector.
+New voters take over as in a joint consensus. Nothing is confirmed, and the voters do not change again, until a quorum of the previous ones has stored the change. So whatever record a process holds, its voters show any confirmed descendant.
+A tracker proposes no change that the reachable voters could not confirm, since that would freeze a set that may never return. `remove-node` and `trackers recover` drop voters on the operator's word.
 
-A server that runs from a snapshot of its block device has restarted, so it counts only in case 1. That closes [that gap](bugs/restored-server-counted-as-intact.md) without detecting the snapshot.
-
-A departed node may hold the only copy. Its entry therefore has the position of its last record, and it is awaited while the trackers are below that. It may also have returned, confirmed a command and left again while all others were down.
-So emptied trackers omit departed and ephemeral nodes only if a continuous *lasting* node answers: an origin or an ordinary server.
-A record on only ephemeral servers is confirmed only if every lasting node has exited, so that none is continuous without it.
-
-An origin on the host of a sole tracker is lost with that tracker's disk. While a lasting node on another host may be running without the record, one on another host must store it, or else half of the servers.
+`TestResumptionFindsEveryConfirmedRecord` checks all 126 fleets of five origins, servers, witnesses and nodes that have joined. Each node has stored the record, has exited or runs without it, and later is absent, emptied, restarted or continuous.
+It covers emptied trackers, trackers on a snapshot and restarted servers. It takes 2 s, since it enumerates both sides separately and compares bit sets.
 
 ## What is traded
 
-| Situation | Before | Now |
+| Situation | Second design | Now |
 |---|---|---|
-| Most servers are stopped or killed; or are silent, and an origin runs | `unknown` | Exit code 0, possibly with one copy outside the trackers |
-| Most servers are silent, and no origin runs | `unknown` | The same. After a restart of the tracker, killed servers count as silent. |
-| A sole tracker is replaced while an origin is cut off | Resumed with a majority of the servers | Waits for the origin, or `trackers recover`. That origin may have confirmed a command while the servers were silent. |
-| Most tracker disks are lost, a node is missing, and either an origin is missing or emptied or most servers have restarted | Resumed with a majority of the servers | `trackers recover` |
-| A tracker runs from an undetected snapshot, and every node with a later record is down | Waited | Resumes if the others are a majority of the servers or of its witnesses |
-| Most servers return while the trackers and all holders of a confirmed command are down | Could not happen | They activate their own newest record until a holder returns |
+| Most servers are stopped or killed, and no origin runs | Exit code 0 | `unknown` |
+| An origin runs, and every server is silent | Exit code 0 | `unknown` |
+| Only nodes that have joined since the last operator's command run | Exit code 0 | `unknown`, until a voter returns or is removed |
+| Most trackers restart while an origin and a server are both down, and one of them is a witness | Resumed | They wait |
+| Most trackers restart after most servers have shut down cleanly, without a command since | Resumed | They wait |
+| A server restarts without a tracker and an origin, and another server is down or emptied, or none has kept running | Activated | It downloads, and waits |
+| Emptied trackers, a dead origin, and every server has kept running | Waited | They resume |
 
 ## What no system can do
 
 Each limit is a pair of executions in which the running processes have equal disks and receive equal messages, so that they must act alike.
 
-**A snapshot of a tracker's block device.** Servers A and B stop at record 1. In the first execution, the tracker and server C stop too, and C is dead. In the second, the tracker's disk is copied then, C confirms record 2, both stop, and the copy is restored.
-The tracker, A and B start. A restart with one dead server must resume, so the second execution resumes without record 2. To prevent that, either the command with most servers down or the restart must fail.
-What can be detected is: a sole tracker stores every record first, so a later one from a node proves that its disk is old, and it then waits like an emptied one.
+**A snapshot of a tracker, after an origin alone has confirmed a command.** Every server is stopped at record 1. In the first execution the origin is lost, and the tracker and the servers start: they must resume.
+In the second, the tracker's disk is copied, the origin confirms record 2, as it must while the servers are down, and is lost; and the copy starts.
+So trackers that have detected no loss also resume from every server (`TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed`). A fleet of only ephemeral servers confirms every command that way.
 
-**Activation without trackers.** In the same pair, only A and B start. They must finish record 1 without the tracker and the origin, so they activate it in both.
+**Two working groups.** An origin with one server, and half of the servers without it, must each be able to confirm. So the nodes cannot arbitrate between two groups, and only resumption keeps a second from forming.
+A replaced sole tracker that is left running still believes that it leads. It confirms commands again if an origin and a server return to it.
 
-**A sole tracker that is replaced while the origin is cut off.** The tracker, the origin and server A are cut off from B and C, and the tracker's disk is lost. In the first execution they had confirmed a command, as they must if B and C have lost power. In the second they had not.
-An empty tracker with B and C sees the same in both, so it waits for the origin or for `trackers recover`. To let all servers outside the origin's site resume by themselves would help only fleets without a dead server, and make commands fail whenever the larger of two sites is dark.
-
-**Holders that nobody knows.** Some nodes are cut off, new or returning nodes confirm a command without them, and are down when the trackers are replaced. The former cannot tell that from an execution without the latter.
-An ephemeral server that holds the only copy is also forgotten once it leaves or expires.
-
-In the first and the last case, the fleet reports two histories when a holder returns. One more limit is an assumption: a connection that is closed before any timeout counts as an exit, so a proxy that closes the connections of a majority of running servers defeats case 2 while no origin runs.
+**The record of an `unknown` command.** One server stores it and goes down, and the tracker loses its disk. The others cannot tell that from a dead server without the record, which a large fleet always has. So they resume, and the fleet reports [two histories](bugs/lost-unknown-command-forks-the-fleet.md) when the server returns.
 
 ## Wrong guesses
 
-- The exhaustive test had no ephemeral nodes. A model found that a pod confirmed a command while the origin was cut off, and that emptied trackers resumed with that origin. To await the pod instead would only delay the loss until it expires.
-- Any origin was taken for a copy outside the trackers. A model cut off the host of a sole tracker and the origin: `rollback` exited with 0 there, and vanished with the host. To drop origins from both rules would fix that too, but then most servers could not lose power.
-- A member that had not joined its new group yet counted as emptied. If the leader's site was cut off within a second of the first command, the other two waited for its nodes (`TestIsolatedSiteCannotPublish`). A process that was offered the first record has lost nothing.
-- On paper, a majority of the witnesses also let agents activate without a tracker. A cut-off rack with three witnesses would then activate a withdrawn release, so agents still need most servers. They now always ask the witnesses too.
+- The first exhaustive test had no ephemeral nodes, no joins and no snapshot of a tracker, and each hid a loss.
+- Any origin was taken for a copy outside the trackers. A model cut off the host of a sole tracker and the origin: `rollback` exited with 0 there, and vanished with the host.
+- A member that had not joined its new group yet counted as restarted. If the leader's site was cut off within a second of the first command, the other two waited for its origin (`TestIsolatedSiteCannotPublish`). A process that was offered the first record has lost nothing.
+- A member that has kept running was taken for proof that no other group exists. The seeded simulation [found otherwise](bugs/lost-member-change-formed-two-groups.md).
 
 ## A returning site
 

@@ -10,6 +10,6 @@ The merge also took `rolled_back` from that side for the release that was active
 
 **Fix.** `findRejectedRollouts` derives from the stored records' ancestry which rollbacks a recovery has rejected. The outcome table omits them, and the releases that they withdrew on their own side only, which would otherwise become targets. The merge keeps the other side's good outcome against the `rolled_back` of a rejected rollback, but not against a failure. A rollback recalls the canaries of its own ancestor.
 
-**Cost and limits.** No change of format. A release from before the fork can be a target although the rejected side rolled back from it. If the trackers lack every record of the other side, the rollback still counts. A good release of the rejected side remains a target, since most servers may run it.
+**Cost and limits.** No change of format. A release from before the fork [stayed a target](recovery-offered-a-withdrawn-target.md) at first. If the trackers lack every record of the other side, the rollback still counts. A good release of the rejected side remains a target, since most servers may run it.
 
-**Tests.** `TestRollbackTargetIgnoresARollbackThatARecoveryRejected`, `TestRollbackTargetRespectsARollbackThatARecoveryKept`, `TestRollbackRecallsNoCanaryOfAnotherHistory`, `TestRecoveryTakesNoOutcomeFromARejectedRollback`.
+**Tests.** `TestRejectedRollbackWithdrawsOnlyTheReleasesOfItsOwnHistory`, `TestRollbackTargetRespectsARollbackThatARecoveryKept`, `TestRollbackRecallsNoCanaryOfAnotherHistory`, `TestRecoveryTakesNoOutcomeFromARejectedRollback`.

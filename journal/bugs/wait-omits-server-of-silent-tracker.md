@@ -15,3 +15,5 @@
 **Rejected.** By reasoning: waiting for every tracker. One that is down cannot be told from one that is cut off, so a single lost tracker would fail every deployment.
 
 **Tests.** `TestWaitNamesTheCutOffTrackerOfANewServer`, with a real partition; `TestWaitNamesATrackerThatDidNotAnswer`.
+
+**Still open.** On paper, `--wait` could await every member that times out, and omit only those that refuse connections. But a cut-off member and one whose host is off are alike, so one lost host would block every deployment. `TestWaitNamesATrackerThatDidNotAnswer` is an expected failure again.
