@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"rackswarm/internal/core/events"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/support/wakeup"
 )
 
 type eventsCommand struct {
@@ -22,19 +24,26 @@ type eventsCommand struct {
 }
 
 func (c *eventsCommand) Run(ctx context.Context, environment *environment) error {
+	printEvent := func(event *events.Event) error {
+		_, err := fmt.Fprintln(environment.stdout, event.FormatLine())
+		return err
+	}
+	if c.Follow && c.JSON { // No result document may follow the events of an earlier run in one file, whatever fails.
+		encoder := json.NewEncoder(environment.takeJSONOutput())
+		printEvent = func(event *events.Event) error { return encoder.Encode(event) }
+	}
 	client, err := c.newViewerClient(environment)
 	if err != nil {
 		return err
 	}
-	head, err := client.GetHead(ctx) // It refuses the trackers of two fleets.
-	if err != nil {
-		return err
-	}
-	if head.GroupProblem != "" {
-		environment.warnf("the newest events may be missing: %s", head.GroupProblem)
-	}
 	reader := client.NewEventReader()
-	batch, err := reader.ReadEvents(ctx)
+	batch, err := readRetainedEvents(ctx, environment, client, reader)
+	for hasWarned := false; c.Follow && errors.Is(err, trackerclient.ErrUnreachable) && wakeup.Sleep(ctx, time.Second); hasWarned = true {
+		if !hasWarned {
+			environment.warnf("waiting for a tracker: %v", err)
+		}
+		batch, err = readRetainedEvents(ctx, environment, client, reader)
+	}
 	if err != nil {
 		return err
 	}
@@ -42,13 +51,24 @@ func (c *eventsCommand) Run(ctx context.Context, environment *environment) error
 		return err
 	}
 	if c.Follow {
-		return c.followEvents(ctx, environment, reader, batch)
+		return followEvents(ctx, environment, reader, batch, printEvent)
 	}
 	var text strings.Builder
 	for _, event := range batch {
 		text.WriteString(event.FormatLine() + "\n")
 	}
 	return environment.printResult(text.String(), map[string]any{"format_version": fleetstatus.FormatVersion, "events": append([]*events.Event{}, batch...)})
+}
+
+func readRetainedEvents(ctx context.Context, environment *environment, client *trackerclient.Client, reader *trackerclient.EventReader) ([]*events.Event, error) {
+	head, err := client.GetHead(ctx) // It refuses the trackers of two fleets.
+	if err != nil {
+		return nil, err
+	}
+	if head.GroupProblem != "" {
+		environment.warnf("the newest events may be missing: %s", head.GroupProblem)
+	}
+	return reader.ReadEvents(ctx)
 }
 
 // skipEarlierEvents applies --after and --since to the retained events.
@@ -66,15 +86,7 @@ func (c *eventsCommand) skipEarlierEvents(retained []*events.Event) ([]*events.E
 }
 
 // followEvents prints batch, and then each further event of reader.
-func (c *eventsCommand) followEvents(ctx context.Context, environment *environment, reader *trackerclient.EventReader, batch []*events.Event) (err error) {
-	printEvent := func(event *events.Event) error {
-		_, err := fmt.Fprintln(environment.stdout, event.FormatLine())
-		return err
-	}
-	if c.JSON {
-		encoder := json.NewEncoder(environment.takeJSONOutput())
-		printEvent = func(event *events.Event) error { return encoder.Encode(event) }
-	}
+func followEvents(ctx context.Context, environment *environment, reader *trackerclient.EventReader, batch []*events.Event, printEvent func(*events.Event) error) (err error) {
 	for err == nil {
 		for _, event := range batch {
 			if err := printEvent(event); err != nil {

@@ -15,23 +15,29 @@ import (
 // webhookFlags are those of a tracker that posts events.
 type webhookFlags struct {
 	Webhook          string `help:"Post each event to this URL as JSON. Give every tracker the same one, and keep a secret one off the command line." placeholder:"URL"`
-	WebhookTokenFile string `help:"Send the content of this file to --webhook as a bearer token." placeholder:"FILE"`
+	WebhookTokenFile string `help:"Send the content of this file to --webhook as a bearer token. It is read for each request." placeholder:"FILE"`
 }
 
 // loadWebhook returns nil without --webhook.
 func (f webhookFlags) loadWebhook() (webhook *eventlog.Webhook, err error) {
-	var token string
-	if f.WebhookTokenFile != "" {
-		if token, err = readTokenFile(f.WebhookTokenFile); err != nil {
-			return nil, fmt.Errorf("--webhook-token-file: %w", err)
-		}
+	if _, err := f.readToken(); err != nil || f.Webhook+f.WebhookTokenFile == "" {
+		return nil, err
 	}
-	if f.Webhook != "" || token != "" {
-		if webhook, err = eventlog.NewWebhook(f.Webhook, token); err != nil {
-			return nil, fmt.Errorf("--webhook: %w", err)
-		}
+	if webhook, err = eventlog.NewWebhook(f.Webhook, f.readToken); err != nil {
+		return nil, fmt.Errorf("--webhook: %w", err)
 	}
 	return webhook, nil
+}
+
+// readToken returns "" without --webhook-token-file.
+func (f webhookFlags) readToken() (token string, err error) {
+	if f.WebhookTokenFile == "" {
+		return "", nil
+	}
+	if token, err = readTokenFile(f.WebhookTokenFile); err != nil {
+		return "", fmt.Errorf("--webhook-token-file: %w", err)
+	}
+	return token, nil
 }
 
 // readTokenFile omits path from its errors, since that may be the token itself by mistake.

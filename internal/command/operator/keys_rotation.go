@@ -39,11 +39,11 @@ func (o *Operator) RotateKey(ctx context.Context, rotation *KeyRotation) (*recor
 	}
 	if !start.HasGroup() { // a version 1 record
 		formGroup := func(signer *Operator) error { return signer.formGroup(ctx, time.Now().Add(commandTimeout)) }
-		if err := o.runWithTemporaryKey(rotation.Authority, start.Newest.Signer, formGroup); err != nil {
+		if err := o.runWithTemporaryKey(rotation.Authority, rotation.getCurrentSubject(start.Newest), formGroup); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
 	}
-	if err := o.checkQuorum(ctx, rotation.Authority); err != nil {
+	if err := o.checkQuorum(ctx, rotation); err != nil {
 		return nil, err
 	}
 	issued, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
@@ -52,12 +52,19 @@ func (o *Operator) RotateKey(ctx context.Context, rotation *KeyRotation) (*recor
 	return issued, rotation.storeKey(issued, err)
 }
 
+// getCurrentSubject returns Subject with the key generation of newest, for a record before the rotation.
+func (r *KeyRotation) getCurrentSubject(newest *record.Record) credentials.Identity {
+	subject := r.Subject
+	subject.Generation, subject.KeyID = newest.Signer.Generation, newest.Signer.KeyID
+	return subject
+}
+
 // checkQuorum commits a record that changes nothing. A server that counts as reachable may have
 // just failed, have a failed disk, or run an earlier version. Its error wraps ErrUnchanged.
-func (o *Operator) checkQuorum(ctx context.Context, authority *credentials.Authority) error {
+func (o *Operator) checkQuorum(ctx context.Context, rotation *KeyRotation) error {
 	_, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
 		prepared := &submission{parent: head.Newest, submit: o.trackers.SubmitRecord}
-		return prepared, o.runWithTemporaryKey(authority, head.Newest.Signer, func(signer *Operator) (err error) {
+		return prepared, o.runWithTemporaryKey(rotation.Authority, rotation.getCurrentSubject(head.Newest), func(signer *Operator) (err error) {
 			prepared.child, err = signer.signChange(ctx, head.Newest, keepState)
 			return err
 		})

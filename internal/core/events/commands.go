@@ -68,7 +68,7 @@ func describeCommand(id string, signed, previous *record.Record) *Event {
 	return event
 }
 
-// AppendRolloutGap adds a TypeGap to commands, which predate the log, if any of them concerns a release.
+// AppendRolloutGap adds a TypeGap to commands, which no log has, if any of them concerns a release.
 func AppendRolloutGap(commands []*Event) []*Event {
 	if !slices.ContainsFunc(commands, func(command *Event) bool { return command.Release != "" }) {
 		return commands

@@ -29,10 +29,11 @@ type Cursor struct {
 
 // Page holds consecutive entries of one tracker's log.
 type Page struct {
-	Entries    []entry `json:"entries"`
-	Next       Cursor  `json:"next"`
-	HasMore    bool    `json:"has_more"`
-	HasWebhook bool    `json:"has_webhook"`
+	Entries []entry `json:"entries"`
+	Next    Cursor  `json:"next"`
+	HasMore bool    `json:"has_more"`
+	// HasWebhook is set if the tracker has a webhook, unless its deliveries have failed for takeoverTimeout.
+	HasWebhook bool `json:"has_webhook"`
 }
 
 // ListEvents returns the events of p.
@@ -64,7 +65,7 @@ func (s *Service) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	query := request.URL.Query()
 	index, _ := strconv.Atoi(query.Get("index")) // An invalid one selects the start.
 	page := s.log.readPage(Cursor{LogID: query.Get("log_id"), Index: index})
-	page.HasWebhook = s.config.Webhook != nil
+	page.HasWebhook = s.canDeliver()
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(page) // The client detects a truncated response.
 }

@@ -23,6 +23,8 @@ type recorder struct {
 	*Service
 
 	view consensus.ControllerView // the last that was taken from the queue
+	// termPosition is that of the newest record in the first view of this leader.
+	termPosition record.Position
 	// pendingID is that of the first command without an event, since pendingSince.
 	pendingID    string
 	pendingSince time.Time
@@ -59,7 +61,7 @@ func (r *recorder) recordView(ctx context.Context, view consensus.ControllerView
 		return
 	}
 	if isNewTerm {
-		r.impliedIDs = nil
+		r.impliedIDs, r.termPosition = nil, view.Newest.GetState().Position
 		r.copyEntries(ctx)
 	}
 	if r.recordCommands(ctx, view.Newest); view.IsCurrent {
@@ -122,8 +124,22 @@ func (r *recorder) selectDueCommands(commands []*events.Event, isLogEmpty bool) 
 	if (hasGap || !r.isLeader()) && time.Since(r.pendingSince) < recordTimeout {
 		return nil
 	}
-	if r.pendingID = ""; isLogEmpty && commands[0].CreatedAt.Before(r.startedAt) {
+	isRestored := r.isRestored(commands, isLogEmpty)
+	if isRestored && !r.isLeader() && !r.hasReachedMembers.Load() {
+		return nil // A gap cannot be withdrawn, and a member that has not answered may have the events.
+	}
+	if r.pendingID = ""; isRestored {
 		return events.AppendRolloutGap(commands)
 	}
 	return commands
+}
+
+// isRestored reports whether commands, which no log has, were committed before this process started, and the events of their rollouts may be lost.
+// After a crash between a commit and its event, the controller's stored state still implies those of that one command.
+func (r *recorder) isRestored(commands []*events.Event, isLogEmpty bool) bool {
+	first := commands[0]
+	if !first.CreatedAt.Before(r.startedAt) || r.isLeader() && first.Position.Compare(r.termPosition) > 0 { // The operator's clock may be behind.
+		return false
+	}
+	return isLogEmpty || len(commands) > 1 || first.Position.Compare(r.startPosition) > 0
 }

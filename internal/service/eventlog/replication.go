@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -22,17 +23,17 @@ func (s *Service) runReplication(ctx context.Context) {
 	}
 }
 
-// copyEntries adds the entries of every member that answers, and then updates s.isSender.
+// copyEntries adds the entries of every member that answers, and then updates s.isSender and s.hasReachedMembers.
 func (s *Service) copyEntries(ctx context.Context) {
 	s.copyMutex.Lock()
 	defer s.copyMutex.Unlock()
 	members := s.config.ListMembers()
-	cursors, hasWebhook := make([]Cursor, len(members)), make([]bool, len(members))
+	cursors, hasWebhook, errs := make([]Cursor, len(members)), make([]bool, len(members)), make([]error, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
 		if !member.IsSelf {
 			calls.Go(func() {
-				cursors[index], hasWebhook[index] = s.copyFromMember(ctx, member.Address, s.cursors[member.Address])
+				cursors[index], hasWebhook[index], errs[index] = s.copyFromMember(ctx, member.Address, s.cursors[member.Address])
 			})
 		}
 	}
@@ -43,19 +44,20 @@ func (s *Service) copyEntries(ctx context.Context) {
 	}
 	ownIndex := slices.IndexFunc(members, func(member consensus.Member) bool { return member.IsSelf })
 	s.isSender.Store(ownIndex >= 0 && !slices.Contains(hasWebhook[:ownIndex], true))
+	s.hasReachedMembers.Store(len(members) > 0 && cmp.Or(errs...) == nil)
 	s.log.deliveryRequests.Notify()
 }
 
-// copyFromMember copies the log at address from cursor on. hasWebhook is false if the member does not answer.
-func (s *Service) copyFromMember(ctx context.Context, address string, cursor Cursor) (next Cursor, hasWebhook bool) {
+// copyFromMember copies the log at address from cursor on.
+func (s *Service) copyFromMember(ctx context.Context, address string, cursor Cursor) (next Cursor, hasWebhook bool, err error) {
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := FetchPage(pageContext, s.dialer, address, cursor)
 		if cancel(); err != nil {
-			return cursor, false
+			return cursor, false, err
 		}
 		if s.log.mergeEntries(page.Entries...); !page.HasMore {
-			return page.Next, page.HasWebhook
+			return page.Next, page.HasWebhook, nil
 		}
 		cursor = page.Next
 	}

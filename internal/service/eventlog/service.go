@@ -33,8 +33,14 @@ type Service struct {
 	dialer    *transport.Dialer
 	views     chan consensus.ControllerView
 	startedAt time.Time
-	// isSender is set while no member that precedes this one answers and has a webhook.
+	// startPosition is that of the ledger's newest record at startedAt.
+	startPosition record.Position
+	// isSender is set while no member that precedes this one answers with Page.HasWebhook.
 	isSender atomic.Bool
+	// failingSince is the start of the first failed delivery since the last successful one, or nil.
+	failingSince atomic.Pointer[time.Time]
+	// hasReachedMembers is set if every member has answered the last call of copyEntries.
+	hasReachedMembers atomic.Bool
 
 	copyMutex sync.Mutex        // held for one call of copyEntries
 	cursors   map[string]Cursor // by the address of a member
@@ -46,7 +52,10 @@ func NewService(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Service{config: config, log: log, views: make(chan consensus.ControllerView, maxQueuedViewCount), startedAt: time.Now()}, nil
+	return &Service{
+		config: config, log: log, views: make(chan consensus.ControllerView, maxQueuedViewCount),
+		startedAt: time.Now(), startPosition: config.Ledger.GetNewest().GetState().Position,
+	}, nil
 }
 
 // Run records, copies, saves and delivers events until ctx is cancelled.

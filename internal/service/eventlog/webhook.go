@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -25,28 +24,37 @@ const (
 	deliveryTimeout = 10 * time.Second
 	// maxRetryInterval limits the mean delay between two attempts.
 	maxRetryInterval = 20 * time.Second
-	// maxResponseSize is how much of a response is read so that its connection can be reused, in bytes.
-	maxResponseSize = 64 << 10
+	// takeoverTimeout is how long the deliveries of a member fail before the next one posts too.
+	takeoverTimeout = deliveryTimeout
 )
 
 // Webhook is an HTTP endpoint that receives events. No error has its token, or any part of its URL but the host.
 type Webhook struct {
-	url, token string
-	client     *http.Client
+	url       string
+	readToken func() (string, error)
+	client    *http.Client
 }
 
-// NewWebhook returns the Webhook at rawURL. token is a bearer token, or empty.
-func NewWebhook(rawURL, token string) (*Webhook, error) {
+// NewWebhook returns the Webhook at rawURL. readToken returns a bearer token, or "". It is called now and for each request.
+func NewWebhook(rawURL string, readToken func() (string, error)) (*Webhook, error) {
 	if parsed, err := url.Parse(rawURL); err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, errors.New("expected a valid https:// or http:// URL")
 	}
-	if strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character >= unicode.MaxASCII }) {
-		return nil, errors.New("expected a token of printable ASCII characters, without spaces or line breaks")
-	}
 	// A redirect would turn the POST into a GET, and send the URL to another host as the Referer.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	client := &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment}, CheckRedirect: refuseRedirect, Timeout: deliveryTimeout}
-	return &Webhook{url: rawURL, token: token, client: client}, nil
+	// A retry must not reuse a connection that has stalled, as HTTP/2 would.
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	webhook := &Webhook{url: rawURL, readToken: readToken, client: &http.Client{Transport: transport, CheckRedirect: refuseRedirect, Timeout: deliveryTimeout}}
+	_, err := webhook.loadToken()
+	return webhook, err
+}
+
+func (w *Webhook) loadToken() (string, error) {
+	token, err := w.readToken()
+	if err == nil && strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character >= unicode.MaxASCII }) {
+		return "", errors.New("expected a token of printable ASCII characters, without spaces or line breaks")
+	}
+	return token, err
 }
 
 // postEvent returns nil once the endpoint has answered with a status of 2xx.
@@ -63,15 +71,18 @@ func (w *Webhook) postEvent(ctx context.Context, event *events.Event) error {
 	if err != nil {
 		return redactRequestError(err)
 	}
-	if request.Header.Set("Content-Type", "application/json"); w.token != "" {
-		request.Header.Set("Authorization", "Bearer "+w.token)
+	token, err := w.loadToken()
+	if err != nil {
+		return err
+	}
+	if request.Header.Set("Content-Type", "application/json"); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := w.client.Do(request)
 	if err != nil {
 		return redactRequestError(err)
 	}
 	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, maxResponseSize) // Only the status counts.
 	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusMultipleChoices {
 		return fmt.Errorf("HTTP status is %d, expected 2xx", response.StatusCode)
 	}
@@ -94,7 +105,6 @@ func redactRequestError(err error) error {
 
 // runDeliveries posts each undelivered event while this tracker is the sender, until ctx is cancelled.
 func (s *Service) runDeliveries(ctx context.Context) {
-	defer s.config.Webhook.client.CloseIdleConnections()
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxRetryInterval
 	for isFailing := false; ctx.Err() == nil; {
@@ -103,18 +113,27 @@ func (s *Service) runDeliveries(ctx context.Context) {
 			s.log.deliveryRequests.Wait(ctx)
 			continue
 		}
+		startTime := time.Now()
 		err := s.deliverEvent(ctx, gap, event)
 		switch {
 		case err == nil && isFailing:
 			s.config.Logger.Info("webhook accepts events again")
 			delays.Reset()
+			s.failingSince.Store(nil)
 		case err != nil && !isFailing && ctx.Err() == nil:
 			s.config.Logger.Warn("webhook has not accepted an event; retrying", "event_id", event.ID, "error", err)
+			s.failingSince.Store(&startTime)
 		}
 		if isFailing = err != nil; isFailing {
 			wakeup.Sleep(ctx, delays.NextBackOff())
 		}
 	}
+}
+
+// canDeliver implements Page.HasWebhook.
+func (s *Service) canDeliver() bool {
+	failingSince := s.failingSince.Load()
+	return s.config.Webhook != nil && (failingSince == nil || time.Since(*failingSince) < takeoverTimeout)
 }
 
 // deliverEvent posts gap, unless that is nil, and then event.

@@ -1,10 +1,13 @@
 package eventlog
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +38,7 @@ func TestWebhookErrorsHaveNoSecret(t *testing.T) {
 	} {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
-		webhook, err := NewWebhook(strings.Replace(server.URL, "//", "//s3cret:s3cret@", 1)+"/s3cret?s3cret", "s3cret")
+		webhook, err := NewWebhook(strings.Replace(server.URL, "//", "//s3cret:s3cret@", 1)+"/s3cret?s3cret", func() (string, error) { return "s3cret", nil })
 		require.NoError(t, err)
 		if expected == "no response within" {
 			webhook.client.Timeout = 50 * time.Millisecond
@@ -44,6 +47,34 @@ func TestWebhookErrorsHaveNoSecret(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "s3cret")
 	}
+}
+
+func TestWebhookRetriesOnANewConnectionWithTheCurrentToken(t *testing.T) {
+	t.Parallel()
+	requests := make(chan *http.Request, 2)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { requests <- request }))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	var token string
+	webhook, err := NewWebhook(server.URL, func() (string, error) { return token, nil })
+	require.NoError(t, err)
+	transport, isTransport := webhook.client.Transport.(*http.Transport)
+	require.True(t, isTransport)
+	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = &tls.Config{RootCAs: x509.NewCertPool()}, true
+	transport.TLSClientConfig.RootCAs.AddCert(server.Certificate())
+	connectionCount := 0
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if !info.Reused {
+			connectionCount++
+		}
+	}})
+	for _, token = range []string{"first", "second"} {
+		require.NoError(t, webhook.postEvent(ctx, &events.Event{ID: "1"}))
+		request := <-requests
+		require.Equal(t, "HTTP/2.0 Bearer "+token, request.Proto+" "+request.Header.Get("Authorization"))
+	}
+	require.Equal(t, 2, connectionCount)
 }
 
 func TestFullQueueKeepsTheNewestViewsWithoutBlocking(t *testing.T) {

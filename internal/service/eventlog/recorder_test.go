@@ -1,0 +1,36 @@
+package eventlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/events"
+	"rackswarm/internal/format/record"
+)
+
+func TestGapFollowsOnlyCommandsWhoseRolloutsNoLogCanHave(t *testing.T) {
+	startedAt := time.Now().Add(-time.Minute)
+	newPosition := func(sequence uint64) record.Position { return record.Position{Generation: 1, Sequence: sequence} }
+	for name, test := range map[string]struct {
+		startSequence, termSequence uint64 // termSequence is zero on a follower
+		hasReachedMembers           bool
+		expectedCount               int // the command, and then its gap
+	}{
+		"crash before the event":    {startSequence: 5, termSequence: 5, expectedCount: 1},
+		"restored leader":           {startSequence: 4, termSequence: 5, expectedCount: 2},
+		"clock of the operator":     {startSequence: 4, termSequence: 4, expectedCount: 1},
+		"another member is silent":  {startSequence: 4},
+		"every member has answered": {startSequence: 4, hasReachedMembers: true, expectedCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			command := &events.Event{ID: "1", Release: "v1", Position: newPosition(5), CreatedAt: startedAt.Add(-time.Second)}
+			r := &recorder{Service: &Service{startedAt: startedAt, startPosition: newPosition(test.startSequence)}, pendingID: command.ID, pendingSince: startedAt}
+			if r.hasReachedMembers.Store(test.hasReachedMembers); test.termSequence > 0 {
+				r.view.LeaderSince, r.termPosition = startedAt, newPosition(test.termSequence)
+			}
+			require.Len(t, r.selectDueCommands([]*events.Event{command}, false), test.expectedCount)
+		})
+	}
+}

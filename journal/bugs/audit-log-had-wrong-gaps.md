@@ -1,0 +1,15 @@
+# The audit log lacked a gap, or had a false one
+
+**Found by.** Models, as independent testers.
+
+**How it showed.** After a tracker's restore, or the loss of the two trackers that had seen a rollout, its failures were missing without a `gap`. An emptied tracker that started before the intact ones added a permanent false `gap`.
+
+**Cause.** The gap for rollouts depended only on whether the tracker's own log was empty.
+
+**Fix.** A command that no log has, and that precedes the tracker's start, gets the gap unless it is the single last record of the tracker's own disk, whose events the stored controller state implies. A tracker that does not lead records such commands only once every member has answered. A leader never takes a command of its own term for an old one, so an operator's slow clock adds no gap.
+
+**Rejected.** To defer the leader's gap until every member has answered: events would be missing without a gap for as long as one is down.
+
+**Left.** The gap stays if a member with the events returns after a majority has resumed without it. It was true when it was recorded.
+
+**Tests.** `TestEventsHaveAGapAfterTheRestoreOfATracker` and `TestGapFollowsOnlyCommandsWhoseRolloutsNoLogCanHave`.

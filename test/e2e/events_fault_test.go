@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/events"
+)
+
+func TestEventsHaveAGapAfterTheRestoreOfATracker(t *testing.T) {
+	t.Parallel()
+	fleet, backup := StartFleet(t, 1), filepath.Join(CreateDirectory(t), "backup")
+	tracker := fleet.Trackers[0]
+	publishSequence(t, fleet, 1, 1, smallSize, "--wait")
+	fleet.waitForEvent("rollout_succeeded v1")
+	tracker.Stop()
+	CopyTree(t, tracker.DataDirectory, backup)
+	tracker.Start()
+	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
+	require.NotContains(t, summarizeEvents(fleet.waitForEvent("rollout_succeeded v2")), "gap")
+
+	tracker.Stop()
+	tracker.EraseDataDirectory()
+	CopyTree(t, backup, tracker.DataDirectory)
+	tracker.Start()
+	require.Contains(t, summarizeEvents(fleet.waitForEvent("publish v2")), "gap")
+}
+
+func TestEventsFollowWaitsForATrackerAndPrintsOnlyEvents(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	publishSequence(t, fleet, 1, 1, smallSize)
+	result := fleet.Run("events", "--follow", "--json", "--after", "unknown")
+	result.RequireFailure(t, 1, "no tracker that answered has this event")
+	require.Empty(t, result.Stdout)
+
+	fleet.Trackers[0].Stop()
+	follower := fleet.StartCommand("events", "--follow", "--json")
+	follower.WaitForStderr("waiting for a tracker")
+	fleet.Trackers[0].Start()
+	waitForEventLine(t, &follower.stdout, "publish v1")
+}
+
+func TestRotationIsNotLoggedUnderThePreviousSigner(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.MustRun("resume")
+	publisher := issueCredentials(t, fleet, "ci", "--publisher", "--channel", "default")
+	runWithCredentials(t, fleet, publisher, "publish", WriteRelease(t, 1, smallSize), "--name", "v1").RequireSuccess(t)
+	fleet.MustRun("rotate-key")
+	listed := slices.DeleteFunc(fleet.waitForEvent("rotate-key"), func(event *events.Event) bool { return event.Signer != "ci" })
+	require.Equal(t, []string{"publish v1"}, summarizeEvents(listed))
+}
+
+func TestAnotherTrackerPostsWhileTheSenderCannotReachTheWebhook(t *testing.T) {
+	t.Parallel()
+	var accepted lockedBuffer
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if body, err := io.ReadAll(request.Body); err == nil {
+			_, _ = accepted.Write(append(body, '\n'))
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	fleet := startEventFleet(t, "--webhook", receiver.URL)
+	fleet.waitForLeadingTracker()
+	sender := slices.MinFunc(fleet.Trackers, func(a, b *Node) int { return cmp.Compare(a.Address, b.Address) })
+	sender.Stop()
+	sender.Args[slices.Index(sender.Args, receiver.URL)] = "http://" + ReserveAddress(t)
+	sender.Start()
+	fleet.waitForLeadingTracker()
+	fleet.MustRun("pause")
+	waitForEventLine(t, &accepted, "pause")
+}
