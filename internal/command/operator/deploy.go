@@ -103,7 +103,9 @@ func (o *Operator) DeployStaged(ctx context.Context, name string, plan *record.P
 	if err != nil {
 		return nil, err
 	}
-	return newRollout(committed.State, o.channel, name, nil), nil
+	rollout := newRollout(committed.State, o.channel, name, nil)
+	o.warnOfUnmatchedServers(ctx, &rollout.Release)
+	return rollout, nil
 }
 
 // HasPlan reports whether the rollout's plan has the steps and the limits of requested.

@@ -43,7 +43,12 @@ func (t *Table) mergeEpoch(member *trackerpb.Member) (isSuperseded bool) {
 		}
 		*found = shard{epoch: member.GetShardEpoch()}
 	}
-	return member.GetShardEpoch() < found.epoch
+	return t.PrecedesCompaction(member)
+}
+
+// PrecedesCompaction reports whether member is an ephemeral entry of an earlier epoch, whose tombstone the table may have dropped.
+func (t *Table) PrecedesCompaction(member *trackerpb.Member) bool {
+	return member.IsEphemeral() && member.GetShardEpoch() < t.findShard(member.GetName()).epoch
 }
 
 // updateShard follows the storing of member.

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,4 +93,20 @@ func TestFollowerAndFormerMemberExpireNoNode(t *testing.T) {
 	require.True(t, canExpireNodes([]consensus.Member{{Role: consensus.RoleLeader, IsSelf: true}, follower}))
 	require.False(t, canExpireNodes([]consensus.Member{{Role: consensus.RoleWaiting, IsSelf: true}, leader}))
 	require.False(t, canExpireNodes([]consensus.Member{follower, follower}))
+}
+
+func TestStaleFollowerAddsNoServerWhoseTombstoneIsCompacted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader, follower := newFixture(t), newFixture(t)
+		pod := membership.Registration{Member: newEphemeralNode("pod").member, ExpireAfter: time.Minute}
+		require.NoError(t, follower.replica.Register(pod))
+		require.NoError(t, leader.replica.Register(pod))
+		for index := 0; leader.replica.FindEntry("pod") != nil; index++ {
+			require.NoError(t, leader.replica.Register(pod))
+			require.NoError(t, leader.replica.RemoveWithCause(pod.Name, membership.RemovalDeparted))
+			pod.Name = strconv.Itoa(index)
+		}
+		leader.relayFrom(follower)
+		require.Empty(t, leader.controller.relayedReports)
+	})
 }

@@ -129,6 +129,9 @@ func (t *Tracker) storeRelayedReports(statuses []*trackerpb.NodeStatus) {
 			delete(t.controller.relayedReports, name)
 			continue
 		}
+		if status.GetDetails() == nil && t.replica.PrecedesCompaction(status.GetMember()) {
+			continue
+		}
 		stored := cmp.Or(t.controller.relayedReports[name], &relayedReport{report: &report{}})
 		if t.controller.relayedReports[name], stored.answeredAt = stored, now; isLaterEntry(status.GetMember(), stored.member) {
 			stored.member = status.GetMember()
