@@ -58,7 +58,8 @@ In the second, the tracker's disk is copied, the origin confirms record 2, as it
 So trackers that have detected no loss also resume from every server (`TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed`). A fleet of only ephemeral servers confirms every command that way.
 
 **Two working groups.** An origin with one server, and half of the servers without it, must each be able to confirm. So the nodes cannot arbitrate between two groups, and only resumption keeps a second from forming.
-A replaced sole tracker that is left running still believes that it leads. It confirms commands again if an origin and a server return to it.
+A replaced sole tracker that is left running still believes that it leads. A node that returns to it says that another process has answered meanwhile, and it then resumes as after a restart.
+Nodes keep that in memory only, so it can confirm commands again if an origin and a server restart while its name moves back.
 
 **The record of an `unknown` command.** One server stores it and goes down, and the tracker loses its disk. The others cannot tell that from a dead server without the record, which a large fleet always has. So they resume, and the fleet reports [two histories](bugs/lost-unknown-command-forks-the-fleet.md) when the server returns.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A server whose connection closed before any timeout did not count against a command, but an emptied tracker resumed from it.
 
-**Fix.** Without an origin, half of the [voting servers](../witnesses.md#rule) must store a record, whatever the others have done. Where an exit still matters, the node must have announced it, or its address must refuse a dial.
+**Fix.** Without an origin, half of the [voting servers](../witnesses.md#rule) must store a record, whatever the others have done. Where an exit still matters, the node must have announced it, or its address must refuse a dial. If the name moves back, the first node that returns makes the old tracker resume as after a restart.
 
 **Cost and limits.** Commands end as `unknown` while most servers and every origin are down. A tracker that cannot dial the nodes takes killed ones for silent.
 
-**Tests.** `TestClosedConnectionIsNoExit`, `TestRecordOnAMinorityOfTheServersIsNotConfirmed`.
+**Tests.** `TestClosedConnectionIsNoExit`, `TestTrackerWhoseNameMovesBackConfirmsNothingBesideItsReplacement`, `TestRecordOnAMinorityOfTheServersIsNotConfirmed`.

@@ -67,7 +67,8 @@ func (r *Replica) HandlePoll(now time.Time, request *consensuspb.PollRequest) *c
 		}
 	}
 	// Nodes take every signed record as committed, so only members may receive a pending one.
-	if !r.IsMemberToken(request.GetToken()) {
+	// A member that cannot dial the caller could send it no message, and a bootstrap would await one for ever.
+	if caller := r.findSender(request.GetToken()); caller == nil || now.Sub(caller.answeredAt) >= statusTimeout {
 		status.IsAvailable, status.AcceptorState = false, nil
 	}
 	return status

@@ -60,3 +60,14 @@ func mayHaveLostMemberChange(participants []bootstrapMember) bool {
 		})
 	})
 }
+
+// RestartVoter makes the member catch up as after a restart. Call it on evidence that another
+// process has answered at its address: that one may have resumed the group, and may still run.
+func (r *Replica) RestartVoter(now time.Time) {
+	r.now, r.isCurrent, r.firstRecord = now, false, nil
+	if r.cluster != nil {
+		r.leaveCluster("another process has answered at its address")
+	}
+	r.voterID, r.voterCreatedAt = r.generateID(), now
+	r.advance()
+}

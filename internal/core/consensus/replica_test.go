@@ -134,6 +134,17 @@ func TestBootstrapPrefersThePendingRecordOfTheLaterLeader(t *testing.T) {
 	}
 }
 
+func TestMemberThatCannotDialBlocksNoBootstrap(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newGroupWorld(t, seed, 3)
+		w.blockedDialer = w.trackers[seed%3]
+		others := slices.Delete(slices.Clone(w.trackers), int(seed%3), int(seed%3)+1)
+		w.runFor(5 * time.Second)
+		w.startTracker(others[seed%2])
+		require.True(t, w.commitRecord(w.signNext(), 10*time.Second, others...), "seed %d", seed)
+	}
+}
+
 // The knowledge of a participant that does not join may be out of date.
 func TestClusterStartsOnlyOnceEveryParticipantHasJoined(t *testing.T) {
 	w := newGroupWorld(t, 1, 3)

@@ -55,6 +55,8 @@ type world struct {
 	oneWayDelay, maxJitter time.Duration
 	lossRate               float64
 	isCut                  func(from, to *host) bool
+	// blockedDialer, if set, answers the polls of the other trackers, but cannot connect to them.
+	blockedDialer *simulatedTracker
 }
 
 type event struct {
@@ -328,8 +330,9 @@ func (w *world) startTracker(tracker *simulatedTracker) {
 		HasLostDisk: func() bool { return tracker.isLost },
 		ProbeDisk:   func() {},
 		SendMessage: func(address string, message *consensuspb.Message) {
-			receiver := w.findTracker(address)
-			w.sendPacket(&tracker.host, &receiver.host, func() { receiver.replica.HandleMessage(w.readClock(receiver), message) })
+			if receiver := w.findTracker(address); tracker != w.blockedDialer {
+				w.sendPacket(&tracker.host, &receiver.host, func() { receiver.replica.HandleMessage(w.readClock(receiver), message) })
+			}
 		},
 		Token:  fmt.Append(nil, tracker.address, tracker.startCount),
 		Random: w.random,
@@ -361,6 +364,9 @@ func (w *world) startWrite(tracker *simulatedTracker) {
 
 // pollTracker discards an answer that a later one has overtaken.
 func (w *world) pollTracker(caller, callee *simulatedTracker, lastPollTimes map[string]time.Duration) {
+	if caller == w.blockedDialer && callee != caller {
+		return
+	}
 	request, replica := caller.replica.NewPollRequest(callee.address), caller.replica
 	w.sendPacket(&caller.host, &callee.host, func() {
 		status, answeredAt := proto.CloneOf(callee.replica.HandlePoll(w.readClock(callee), request)), w.now

@@ -31,10 +31,10 @@ type Holder struct {
 type Copies struct {
 	voters, previousVoters record.Voters
 	known                  knownNodes
-	// These are sets of names.
+	// These are sets of the names of voters.
 	stored, storedVoters, exited map[string]bool
 
-	awaitedCount int
+	storedCount, awaitedCount int
 	// Of all servers, voters or not, uninformedServerCount may be running without the record.
 	storedServerCount, uninformedServerCount int
 	// A remote node is neither ephemeral nor colocated.
@@ -51,9 +51,12 @@ func (c *Copies) AddNode(node Holder) {
 	if c.voters.IsEmpty() {
 		c.known.addNode(node.Name, node.IsOrigin, node.IsEphemeral)
 	}
-	addName(c.stored, node.Name, node.HasStored)
-	addName(c.storedVoters, node.Name, node.HasStoredVoters && c.previousVoters.HasName(node.Name))
-	addName(c.exited, node.Name, node.HasExited)
+	if c.voters.IsEmpty() || c.voters.HasName(node.Name) || c.previousVoters.HasName(node.Name) {
+		addName(c.stored, node.Name, node.HasStored)
+		addName(c.storedVoters, node.Name, node.HasStoredVoters)
+		addName(c.exited, node.Name, node.HasExited)
+	}
+	c.storedCount += countIf(node.HasStored)
 	isUninformed, isRemote := !node.HasStored && !node.HasExited, !node.IsEphemeral && !node.IsColocated
 	c.awaitedCount += countIf(node.IsReachable && !node.HasStored)
 	c.storedServerCount += countIf(node.HasStored && !node.IsOrigin)
@@ -77,7 +80,7 @@ func (c *Copies) IsComplete() bool {
 // or if the only host with the record may be cut off from a running fleet.
 func (c *Copies) CheckDurable() error {
 	voters := c.known.resolveVoters(c.voters)
-	if len(c.stored) == 0 {
+	if c.storedCount == 0 {
 		return ErrNoCopy
 	}
 	if err := c.checkQuorum(voters, c.stored); err != nil {

@@ -456,6 +456,8 @@ type Hello struct {
 	HasStaleDisk bool `protobuf:"varint,8,opt,name=has_stale_disk,json=hasStaleDisk,proto3" json:"has_stale_disk,omitempty"`
 	// The process has caught up with a tracker whose settings had is_group_working, and can store records.
 	IsContinuous bool `protobuf:"varint,30,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
+	// The last values of Settings.process_id that the node has had from tracker_address, before another replaced them.
+	ReplacedProcessIds []uint64 `protobuf:"fixed64,31,rep,packed,name=replaced_process_ids,json=replacedProcessIds,proto3" json:"replaced_process_ids,omitempty"`
 	// The node reads TrackerMessage.record_patch.
 	AcceptsPatches              bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
 	AcceptsCompressedMembership bool `protobuf:"varint,70,opt,name=accepts_compressed_membership,json=acceptsCompressedMembership,proto3" json:"accepts_compressed_membership,omitempty"`
@@ -547,6 +549,13 @@ func (x *Hello) GetIsContinuous() bool {
 		return x.IsContinuous
 	}
 	return false
+}
+
+func (x *Hello) GetReplacedProcessIds() []uint64 {
+	if x != nil {
+		return x.ReplacedProcessIds
+	}
+	return nil
 }
 
 func (x *Hello) GetAcceptsPatches() bool {
@@ -764,8 +773,10 @@ type Settings struct {
 	ProbeNumber uint64 `protobuf:"varint,20,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	// The tracker can commit records.
 	IsGroupWorking bool `protobuf:"varint,30,opt,name=is_group_working,json=isGroupWorking,proto3" json:"is_group_working,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Random, and constant for the life of the tracker's process.
+	ProcessId     uint64 `protobuf:"fixed64,31,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -845,6 +856,13 @@ func (x *Settings) GetIsGroupWorking() bool {
 		return x.IsGroupWorking
 	}
 	return false
+}
+
+func (x *Settings) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 // TrackerMessage travels from a tracker to a node. An absent field is unchanged.
@@ -1469,7 +1487,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12J\n" +
-	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\xce\x03\n" +
+	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\x80\x04\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1479,7 +1497,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11pinned_fleet_name\x18( \x01(\tR\x0fpinnedFleetName\x12\"\n" +
 	"\rhas_lost_disk\x18\a \x01(\bR\vhasLostDisk\x12$\n" +
 	"\x0ehas_stale_disk\x18\b \x01(\bR\fhasStaleDisk\x12#\n" +
-	"\ris_continuous\x18\x1e \x01(\bR\fisContinuous\x12'\n" +
+	"\ris_continuous\x18\x1e \x01(\bR\fisContinuous\x120\n" +
+	"\x14replaced_process_ids\x18\x1f \x03(\x06R\x12replacedProcessIds\x12'\n" +
 	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
 	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembershipJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xc6\x04\n" +
 	"\vNodeMessage\x121\n" +
@@ -1498,7 +1517,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0edetails_change\x18< \x01(\v2#.rackswarm.tracker.v1.DetailsChangeR\rdetailsChange\"q\n" +
 	"\rDetailsChange\x127\n" +
 	"\adetails\x18\x01 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12'\n" +
-	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xcd\x02\n" +
+	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xec\x02\n" +
 	"\bSettings\x12@\n" +
 	"\x1creport_interval_milliseconds\x18\x01 \x01(\rR\x1areportIntervalMilliseconds\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -1507,7 +1526,9 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\x12&\n" +
 	"\x0fis_ledger_empty\x18\x05 \x01(\bR\risLedgerEmpty\x12!\n" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12(\n" +
-	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\"\xb4\x04\n" +
+	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x1f \x01(\x06R\tprocessId\"\xb4\x04\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +

@@ -141,6 +141,9 @@ func (t *Tracker) openSession(ctx context.Context, conn *transport.Conn, cancel 
 	if err := conn.GetPeer().CheckNodeName(message.GetHello().GetMember().GetName()); err != nil {
 		return nil, err
 	}
+	if slices.Contains(message.GetHello().GetReplacedProcessIds(), t.group.GetProcessID()) { // The tracker's name has moved away, and back.
+		t.group.RestartVoter()
+	}
 	return t.handleHello(message, cancel, time.Now())
 }
 

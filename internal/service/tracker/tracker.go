@@ -140,7 +140,6 @@ func New(config Config) (*Tracker, error) {
 		isOwnAddress:         map[string]bool{},
 		adoptions:            make(chan *record.Record, 1),
 	}
-	tracker.updateSettings(false)
 	if err := tracker.loadState(); err != nil {
 		return nil, err
 	}
@@ -160,6 +159,7 @@ func New(config Config) (*Tracker, error) {
 		return nil, err
 	}
 	tracker.group, tracker.witnessProbe.sentAt = group, time.Now() // every report is later than this
+	tracker.updateSettings(false)
 	tracker.events, err = eventlog.NewService(eventlog.Config{
 		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger, Webhook: config.Webhook, Logger: config.Logger,
 		ListMembers: func() []consensus.Member { return group.GetView().Members },

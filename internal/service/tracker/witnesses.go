@@ -125,10 +125,10 @@ func (t *Tracker) hasCopies(position record.Position) bool {
 	}).CheckDurable() == nil
 }
 
-// isAwaitedByCommands reports whether member is an origin, or a witness of the newest record.
+// isAwaitedByCommands reports whether member is an origin, or a voter or witness of the newest record.
 func (t *Tracker) isAwaitedByCommands(member topology.Member) bool {
 	newest := t.ledger.GetNewest()
-	return member.IsOrigin || newest != nil && slices.Contains(newest.State.Voters.WitnessNames, member.Name)
+	return member.IsOrigin || newest != nil && (newest.State.Voters.HasName(member.Name) || slices.Contains(newest.State.Voters.WitnessNames, member.Name))
 }
 
 // serveWitnessesFirst wakes the writers of the nodes that a command awaits, and holds all other sessions for a moment.

@@ -35,6 +35,8 @@ const (
 	redundantRetryDelay = time.Minute
 	// lookupInterval separates the lookups of a connected tracker's host name.
 	lookupInterval = 15 * time.Second
+	// maxReplacedProcessCount limits trackerpb.Hello.ReplacedProcessIds.
+	maxReplacedProcessCount = 8
 	// dialTimeout is short so that SYN backoff does not outlast a partition.
 	dialTimeout = 3 * time.Second
 	// acknowledgementTimeout ends a connection whose reports TCP cannot deliver.
@@ -71,6 +73,8 @@ type stream struct {
 	flushRequests chan chan struct{}
 	isConnected   atomic.Bool
 	encoder       reportEncoder // owned by the writer
+	// processIDs are those of the last trackers at address, oldest first. The writer owns them.
+	processIDs []uint64
 }
 
 func newStream(session *Session, address string, stop context.CancelFunc) *stream {
@@ -185,7 +189,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			HasStaleDisk:   c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(),
 			IsContinuous:   wakeup.IsClosed(c.session.groupConfirmed) && ledger.GetStoreError() == nil,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
-			AcceptsCompressedMembership: true,
+			AcceptsCompressedMembership: true, ReplacedProcessIds: c.processIDs[:max(0, len(c.processIDs)-1)],
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
@@ -300,6 +304,10 @@ func (c *connection) checkCaughtUp() {
 }
 
 func (c *connection) applySettings(settings *trackerpb.Settings) {
+	if id := settings.GetProcessId(); id != c.settings.GetProcessId() {
+		others := slices.DeleteFunc(c.processIDs, func(other uint64) bool { return other == id })
+		c.processIDs = append(others[max(0, len(others)-maxReplacedProcessCount):], id) //nolint:gocritic // others is c.processIDs
+	}
 	if owner := settings.GetNameOwnerAddress(); owner != "" && owner != c.settings.GetNameOwnerAddress() {
 		c.logger.Error("node name is in use by another live node; set a unique --node-name",
 			"node_name", c.session.config.Self.Name, "other_address", owner)

@@ -83,3 +83,6 @@ func (g *Group) GetPending() *record.Record {
 func (g *Group) AddOwnAddress(address string) {
 	g.applyInput(func(now time.Time) { g.replica.AddOwnAddress(now, address) })
 }
+
+// RestartVoter is as in consensus.Replica.
+func (g *Group) RestartVoter() { g.applyInput(g.replica.RestartVoter) }

@@ -230,7 +230,7 @@ type Status struct {
 	HasController bool `protobuf:"varint,50,opt,name=has_controller,json=hasController,proto3" json:"has_controller,omitempty"`
 	// It has a leader, has caught up with it, and needs no replaced voter for a majority.
 	IsVoting bool `protobuf:"varint,13,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	// It is in no cluster, and may join one. Set only for a caller with the token of a member.
+	// It is in no cluster, and may join one. Set only for a caller with the token of a member that answers its polls.
 	IsAvailable bool `protobuf:"varint,6,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
 	// It has caught up with a leader since the process started.
 	IsCurrent bool `protobuf:"varint,7,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
