@@ -65,7 +65,8 @@ func TestChartDeliversReleaseToExamplePod(t *testing.T) {
 	r.runProgram("kubectl", "create", "secret", "generic", "rackswarm-node", "--from-file", r.getPath("operator/fleet/node"))
 	r.runProgram("kubectl", "create", "secret", "generic", "operator", "--from-literal=authority.key=dummy")
 	r.runHelm("install", "--set=credentialsSecret=operator").RequireFailure(t, 1, "holds the operator directory")
-	const hookValue = "--set=agent.extraArgs={--activation-hook=echo $NODE_NAME $RACKSWARM_RELEASE_NAME >/tmp/hook}"
+	// The machine may have less free space than the chart reserves.
+	const hookValue = "--set=agent.extraArgs={--reserve-space=1MiB,--activation-hook=echo $NODE_NAME $RACKSWARM_RELEASE_NAME >/tmp/hook}"
 	require.Contains(t, r.runHelm("install", hookValue, "--set=agent.labelsFromNode.gpu=nvidia.com/gpu.product").RequireSuccess(t).Stdout, "RACKSWARM_TRACKER="+trackerAddresses)
 
 	trackers := r.preparePods("app.kubernetes.io/component=tracker", 3)

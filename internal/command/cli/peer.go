@@ -28,7 +28,7 @@ type peerFlags struct {
 	DSCP      int      `help:"Differentiated Services mark of every packet sent, 0 to 63; 8 (CS1) is the usual class for bulk traffic." name:"dscp" placeholder:"N"`
 	ScrubRate byteSize `default:"4MB" help:"Bytes per second that the background scrub rehashes; 0 checks only file sizes and timestamps." placeholder:"SIZE"`
 
-	ReserveSpace *byteSize `help:"Free space to leave on the volume for other programs. Default: 5% of it on a server and 1% on an origin, up to 4GiB." placeholder:"SIZE"`
+	ReserveSpace *spaceReserve `help:"Free space to leave on the volume for other programs, as a size or a percentage. Default: 5% on a server and 1% on an origin, up to 4GiB." placeholder:"SIZE"`
 
 	// NoCompression exists for comparisons; journal/piece-codec.md has their results.
 	NoCompression bool `help:"Send and request only raw pieces." hidden:""`
@@ -52,7 +52,7 @@ func (f *peerFlags) applyTo(config *agent.Config) (err error) {
 	config.ListenAddress, config.MetricsAddress, config.TrackerAddresses, config.DataDirectory = f.Listen, f.MetricsListen, f.Tracker, f.DataDir
 	config.DSCP, config.ScrubBytesPerSecond, config.IsCompressionDisabled = f.DSCP, int64(f.ScrubRate), f.NoCompression
 	if f.ReserveSpace != nil {
-		config.ReserveBytes = cmp.Or(int64(*f.ReserveSpace), volume.NoReserve)
+		config.ReserveBytes, config.MinReservePercent = cmp.Or(int64(f.ReserveSpace.size), volume.NoReserve), f.ReserveSpace.percent
 	}
 	if f.NodeName == "" {
 		if config.Self.Name, err = os.Hostname(); err != nil {

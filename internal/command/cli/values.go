@@ -56,6 +56,27 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// spaceReserve is either a size or a percentage of a volume.
+type spaceReserve struct {
+	size    byteSize
+	percent int64
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *spaceReserve) UnmarshalText(text []byte) error {
+	*r = spaceReserve{}
+	number, isPercentage := strings.CutSuffix(strings.TrimSpace(string(text)), "%")
+	if !isPercentage {
+		return r.size.UnmarshalText(text)
+	}
+	percent, err := strconv.ParseInt(strings.TrimSpace(number), 10, 64)
+	if err != nil || percent < 0 || percent >= 100 {
+		return fmt.Errorf("invalid percentage %q: expected an integer from 0%% to 99%%", text)
+	}
+	r.percent = percent
+	return nil
+}
+
 // bitRate is in bits per second. Zero is unlimited.
 type bitRate int64
 

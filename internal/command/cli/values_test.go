@@ -42,3 +42,14 @@ func FuzzBitRate(f *testing.F) {
 		require.InDelta(t, float64(rate), float64(reparsed), float64(rate)*1e-5)
 	})
 }
+
+func TestSpaceReserveIsASizeOrAPercentage(t *testing.T) {
+	for text, expected := range map[string]spaceReserve{"64KiB": {size: 64 << 10}, "0": {}, "20%": {percent: 20}, "5 %": {percent: 5}} {
+		var actual spaceReserve
+		require.NoError(t, actual.UnmarshalText([]byte(text)))
+		require.Equal(t, expected, actual)
+	}
+	for _, text := range []string{"%", "-1%", "100%", "1.5%", "much"} {
+		require.ErrorContains(t, new(spaceReserve).UnmarshalText([]byte(text)), "invalid")
+	}
+}

@@ -55,6 +55,8 @@ type Options struct {
 	OnDeletion func(retention.Deletion)
 	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
 	ReserveBytes int64
+	// MinReservePercent is that of volume.Volume.
+	MinReservePercent int64
 	// ListReplicated returns the manifest digests of the retained releases that a committed one may evict: other nodes
 	// will keep them, or an operator has consented. It may be nil, and may block, but must not call the store.
 	ListReplicated func() []manifest.Digest
@@ -123,7 +125,7 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		directory:   directory,
 		options:     options,
-		volume:      volume.Volume{Directory: directory, ReservePercent: reservePercent, ReserveBytes: options.ReserveBytes},
+		volume:      volume.Volume{Directory: directory, ReservePercent: reservePercent, ReserveBytes: options.ReserveBytes, MinReservePercent: options.MinReservePercent},
 		releases:    map[manifest.Digest]*View{},
 		writerSlots: semaphore.NewWeighted(maxWriterCount),
 		syncSlots:   semaphore.NewWeighted(maxWriterCount),

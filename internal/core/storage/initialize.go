@@ -49,7 +49,7 @@ func (s *Store) initialize(directory string) (err error) {
 		return err
 	}
 	s.findLostReleases()
-	s.volume = volume.Volume{Directory: s.releasesDirectory, ReservePercent: reservePercent, ReserveBytes: s.options.ReserveBytes}
+	s.volume = volume.Volume{Directory: s.releasesDirectory, ReservePercent: reservePercent, ReserveBytes: s.options.ReserveBytes, MinReservePercent: s.options.MinReservePercent}
 	s.seals = openSealTable(s.disk, filepath.Join(s.indexesDirectory, sealLogName), readMountID(s.releasesDirectory))
 	s.watcher = newWatcher(isLocalFileSystem(s.releasesDirectory) && !s.options.isWatchDisabled)
 	s.probeClones()

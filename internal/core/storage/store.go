@@ -89,6 +89,8 @@ type Options struct {
 	OnDeletion func(retention.Deletion)
 	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
 	ReserveBytes int64
+	// MinReservePercent is that of volume.Volume.
+	MinReservePercent int64
 	// SharingThreshold selects the releases that use hard links, and that reread only what no active release shares.
 	SharingThreshold retention.SharingThreshold
 

@@ -40,6 +40,8 @@ type Volume struct {
 	Directory string
 	// ReservePercent of the volume stay free, or ReserveBytes unless that is zero.
 	ReservePercent, ReserveBytes int64
+	// MinReservePercent of the volume stay free in any case, without maxReserveBytes.
+	MinReservePercent int64
 
 	// allocatedBytes is the sum of RecordAllocation, and syncedBytes its value before the last Sync.
 	allocatedBytes, syncedBytes atomic.Int64
@@ -68,7 +70,8 @@ func (v *Volume) ReadStatus() Status {
 	status.BlockSize = max(minBlockSize, int64(raw.Frsize)) //nolint:unconvert // Frsize has 32 bits on some architectures.
 	if raw.Blocks > 0 {
 		status.Free.Bytes = int64(raw.Bavail) * status.BlockSize
-		status.Reserve.Bytes = max(0, cmp.Or(v.ReserveBytes, min(maxReserveBytes, int64(raw.Blocks)*status.BlockSize*v.ReservePercent/100)))
+		totalBytes := int64(raw.Blocks) * status.BlockSize
+		status.Reserve.Bytes = max(totalBytes/100*v.MinReservePercent, cmp.Or(v.ReserveBytes, min(maxReserveBytes, totalBytes*v.ReservePercent/100)))
 	}
 	if raw.Files > 0 {
 		status.Free.Inodes = int64(min(raw.Ffree, unlimitedSpace))

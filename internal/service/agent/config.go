@@ -35,6 +35,8 @@ type Config struct {
 	RetainedReleaseCount int
 	// ReserveBytes is the free space that releases leave to other programs; zero selects the default.
 	ReserveBytes int64
+	// MinReservePercent of the volume stay free if that is more.
+	MinReservePercent int64
 
 	// The fields that only an agent uses; see activation.Config.
 	ChannelHooks     map[string]activation.Hook // by subscription: the name of a channel, or a pattern

@@ -102,7 +102,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := timerslack.Raise(); err != nil {
 		config.Logger.Debug("timer slack is unchanged, which costs CPU time", "error", err)
 	}
-	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger, ReserveBytes: config.ReserveBytes, SharingThreshold: config.SharingThreshold, OnDeletion: config.logDeletion})
+	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger, ReserveBytes: config.ReserveBytes, MinReservePercent: config.MinReservePercent, SharingThreshold: config.SharingThreshold, OnDeletion: config.logDeletion})
 	if err != nil {
 		return err
 	}

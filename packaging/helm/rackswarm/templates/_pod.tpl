@@ -31,6 +31,10 @@ securityContext: {{ mergeOverwrite $restricted (.SecurityContext | default dict)
 - --data-dir=/var/lib/rackswarm
 - --node-name=$(NODE_NAME)
 - {{ printf "--channel=%s" (join "," .Values.agent.channels) | quote }}
+{{- /* By default, a kubelet evicts pods below 10% of nodefs and 15% of imagefs. */}}
+{{- if not (regexMatch "(^| )--reserve-space(=| |$)" (join " " .Values.agent.extraArgs)) }}
+- --reserve-space=20%
+{{- end }}
 {{- if .Values.agent.ephemeral }}
 - --ephemeral
 - --expire-after={{ .Values.agent.expireAfter }}
