@@ -13,3 +13,5 @@
 **Choice.** The hook runs again after every repair of rot in the active release, so the service drops what it may have loaded. That costs one reload, in the server's turn, for each such repair (`TestBitRotInTheActiveReleaseRequiresAReload`).
 
 **Wrong guess.** The first change extended only the condition for a reboot, and missed a release that was activated after the agent's start.
+
+**Still open.** A second attempt found fs-verity absent from the kernel again (`CONFIG_FS_VERITY` is not set), and it would not cover XFS or an ext4 without that feature. `TestRecentBitRotIsNotReadableUnderCurrent` is the expected failure.

@@ -1,5 +1,7 @@
 # Sharing unchanged files with the active release
 
+Sharing is no longer the default, since it [activated rot](bugs/shared-data-was-activated-unread.md) and [let a write reach the rollback release](bugs/write-under-current-reached-rollback-release.md). The rest describes `--sharing-threshold 512MiB`.
+
 ## Problem
 
 A fix of one small file copied the whole release on ext4, and every server and origin reread it. For 8 GB that took about 5 s, and so would take 35 s for 60 GB (extrapolated). The goal was 10 s.

@@ -195,3 +195,9 @@ func TestConfiguredJSONCoversUsageErrors(t *testing.T) {
 		require.Equal(t, test.hasDocument, strings.Contains(stdout.String(), `"outcome": "failed"`), test)
 	}
 }
+
+func TestAgentSharesNoDataByDefault(t *testing.T) {
+	root, err := parseWithConfig(t, sampleConfig, "agent", "--data-dir", "data", "--site", "ams", "--rack", "r1")
+	require.NoError(t, err)
+	require.Zero(t, root.Agent.SharingThreshold)
+}

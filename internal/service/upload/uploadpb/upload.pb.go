@@ -537,7 +537,7 @@ type Open struct {
 	SkipsRehash bool `protobuf:"varint,4,opt,name=skips_rehash,json=skipsRehash,proto3" json:"skips_rehash,omitempty"`
 	// Nor those of these manifests, which a reachable server holds.
 	ReplicatedDigests [][]byte `protobuf:"bytes,5,rep,name=replicated_digests,json=replicatedDigests,proto3" json:"replicated_digests,omitempty"`
-	// The upload may evict retained releases that no server keeps.
+	// The upload may evict retained releases: for a publisher, only those of its channel.
 	AllowsEviction bool `protobuf:"varint,6,opt,name=allows_eviction,json=allowsEviction,proto3" json:"allows_eviction,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
