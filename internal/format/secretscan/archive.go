@@ -2,7 +2,6 @@ package secretscan
 
 import (
 	"archive/tar"
-	"archive/zip"
 	"bufio"
 	"bytes"
 	"context"
@@ -12,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 const (
@@ -24,6 +24,8 @@ const (
 	maxAllowedExpansion = 1 << 16
 	// maxDictionaryMemory is shared by the files that are searched at once.
 	maxDictionaryMemory = 128 << 20
+	// maxFilledDictionaryBytes bounds the nested decoders of one file, unless secrets are allowed.
+	maxFilledDictionaryBytes = 192 << 20
 	// signatureSize covers the magic number of every format.
 	signatureSize = 512
 )
@@ -45,6 +47,7 @@ type archiveSearch struct {
 	hasDamagedMember bool
 	undecodableErr   error // of the first call of reportUndecodable
 	reservedBytes    int64 // of Scanner.dictionaryMemory
+	dictionaryBytes  int64 // that the open decoders have filled
 }
 
 // reserveMemory waits for size bytes of Scanner.dictionaryMemory. A nested stream reserves none, which could deadlock.
@@ -115,19 +118,22 @@ func hasTarMagic(signature []byte) bool {
 }
 
 func hasArchiveSignature(signature []byte) bool {
-	return findCompression(signature) != nil || hasZipSignature(signature) || bytes.HasPrefix(signature, []byte(debianMagic)) ||
+	return findCompression(signature) != nil || hasZipSignature(signature) || bytes.HasPrefix(signature, []byte(arMagic)) ||
 		len(signature) >= signatureSize && hasTarSignature(signature)
 }
 
 // searchFile skips the large uncompressed parts of file, which CheckRead sees.
 func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 	a.checkSpannedZip(where, file)
-	if file.Size() <= maxConfigurationSize {
-		a.searchStream(where, file)
-		return
-	}
 	signature := make([]byte, signatureSize)
 	_, _ = file.ReadAt(signature, 0) // sourceReader reports errors.
+	if file.Size() <= maxConfigurationSize {
+		a.searchStream(where, file)
+		if archive := openWholeZip(file, signature); archive != nil && len(where) == 1 { // Only its directory has the checksums.
+			a.searchZipFile(where, file, archive)
+		}
+		return
+	}
 	switch {
 	case !a.checkLocation(where):
 	case hasTarSignature(signature):
@@ -136,15 +142,17 @@ func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 			a.searchFile(where.enterMember(header.Name), io.NewSectionReader(file, offset, header.Size))
 		})
 	case hasZipSignature(signature):
-		// With ErrInsecurePath, NewReader returns the archive too.
-		if archive, _ := zip.NewReader(file, file.Size()); archive != nil && isWholeFile(archive, signature) {
+		if archive := openWholeZip(file, signature); archive != nil {
 			a.searchZipFile(where, file, archive)
 		} else if isCheckpoint := bytes.Contains(signature, []byte("/data.pkl")); !isCheckpoint {
 			a.searchStream(where, file)
 		}
 	case bytes.HasPrefix(signature, []byte(sevenZipMagic)) && a.scanner.allowsSecrets:
 		a.searchSevenZipFile(where, file)
-	case hasArchiveSignature(signature), bytes.HasPrefix(signature, []byte(scriptMagic)), isText(signature) && isSearchedText(file):
+	case bytes.HasPrefix(signature, []byte(elfMagic)):
+		end := min(findELFEnd(signature), file.Size())
+		a.searchELFPayload(where, bufio.NewReaderSize(io.NewSectionReader(file, end, file.Size()-end), textWindowSize))
+	case hasArchiveSignature(signature), bytes.HasPrefix(signature, []byte(scriptMagic)), isText(signature):
 		a.searchContainer(where, bufio.NewReaderSize(file, chunkSize))
 	}
 }
@@ -184,23 +192,29 @@ func findNextTar(file io.Reader) io.Reader {
 	return io.MultiReader(bytes.NewReader(block[:]), file)
 }
 
-// debianMagic starts an ar archive whose first member is debian-binary.
-const debianMagic = "!<arch>\ndebian"
+// arMagic starts a static library or a Debian package.
+const arMagic = "!<arch>\n"
 
-func visitDebianMembers(stream *bufio.Reader, visitMember func(name string, content io.Reader)) {
+func visitArMembers(stream *bufio.Reader, visitMember func(name string, content io.Reader)) {
 	var header struct {
 		Name [16]byte
 		_    [32]byte
 		Size [10]byte
 		_    [2]byte
 	}
-	_, _ = stream.Discard(len("!<arch>\n"))
+	_, _ = stream.Discard(len(arMagic))
 	for binary.Read(stream, binary.LittleEndian, &header) == nil {
 		size, err := strconv.ParseInt(string(bytes.TrimSpace(header.Size[:])), 10, 64)
 		if err != nil || size < 0 {
 			return
 		}
-		visitMember(string(bytes.TrimSpace(header.Name[:])), io.LimitReader(stream, size))
+		name, content := string(bytes.TrimSpace(header.Name[:])), io.LimitReader(stream, size)
+		if sizeText, hasLongName := strings.CutPrefix(name, "#1/"); hasLongName { // BSD stores it before the content.
+			nameSize, _ := strconv.ParseUint(sizeText, 10, 16) // It is zero in a malformed archive.
+			longName, _ := io.ReadAll(io.LimitReader(content, int64(nameSize)))
+			name = string(longName)
+		}
+		visitMember(strings.TrimRight(name, "/\x00"), content)
 		_, _ = stream.Discard(int(size % 2))
 	}
 }

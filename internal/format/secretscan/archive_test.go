@@ -182,12 +182,15 @@ func TestCheckFileReadsOnlyHeadersOfUncompressedModels(t *testing.T) {
 func FuzzScannerOnEncodedContent(f *testing.F) {
 	scanner, _ := createScannedFleet(f)
 	_, foreign := createScannedFleet(f)
+	isDecodable := map[string]bool{}
 	for _, content := range listEncodings(f, foreign["node/identity.pem"]) {
 		f.Add(content)
+		isDecodable[string(content)] = true
 	}
 	f.Add([]byte(sevenZipMagic + "\x00\x04"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if err := checkEncodedContent(scanner.AllowSecrets(), content); err != nil {
+			require.False(t, isDecodable[string(content)], "a valid encoding is refused: %v", err)
 			require.ErrorAs(t, err, new(undecodableError))
 		}
 	})

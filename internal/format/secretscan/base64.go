@@ -11,8 +11,6 @@ import (
 // This file finds archives that a text holds in base64, as a Kubernetes secret or an installer does.
 
 const (
-	// maxTextSize is the largest uncompressed text that is searched whole. It exceeds the limit of a Kubernetes secret.
-	maxTextSize = 2 << 20
 	// textWindowSize is the amount of a text that is examined at once. Consecutive windows share
 	// textOverlapSize bytes, which hold an encoded signature with its line breaks.
 	textWindowSize  = 8 << 10
@@ -82,10 +80,11 @@ func findBase64Archive(text []byte) int {
 	return -1
 }
 
-// searchText searches each archive that stream holds in base64.
+// searchText searches each archive that stream holds in base64, and narrow lines of base64.
 func (a *archiveSearch) searchText(where location, stream *bufio.Reader) {
 	for a.ctx.Err() == nil {
 		text, err := stream.Peek(textWindowSize)
+		a.checkWrappedKey(where, text)
 		switch offset := findBase64Archive(text); {
 		case offset >= 0:
 			_, _ = stream.Discard(offset)
@@ -98,12 +97,15 @@ func (a *archiveSearch) searchText(where location, stream *bufio.Reader) {
 	}
 }
 
-// isSearchedText reports whether the text in file is small, or has an archive near its start. A large corpus is read only once.
-func isSearchedText(file *io.SectionReader) bool {
-	if file.Size() <= maxTextSize {
-		return true
+// checkWrappedKey finds a key of the fleet in base64 whose lines are too short for any marker.
+func (a *archiveSearch) checkWrappedKey(where location, text []byte) {
+	joined := make([]byte, 0, len(text))
+	for index, character := range text {
+		isEscapedBreak := index > 0 && text[index-1] == '\\' && (character == 'n' || character == 'r')
+		if character > ' ' && character != '\\' && !isEscapedBreak {
+			joined = append(joined, character)
+		}
 	}
-	prefix := make([]byte, textWindowSize)
-	_, _ = file.ReadAt(prefix, 0) // sourceReader reports errors.
-	return findBase64Archive(prefix) >= 0
+	// Joined words could match the pattern of another key.
+	a.reportError(where, a.scanner.AllowSecrets().checkData(bytes.NewReader(joined), 0, joined))
 }

@@ -162,6 +162,20 @@ func hasLZMASignature(signature []byte) bool {
 		(length == math.MaxUint64 || length > 0 && length < 1<<40 && dictionarySize&(dictionarySize-1) == 0 && dictionarySize >= 64<<10)
 }
 
+// hasSmallZlibWindow matches the headers of zlib that compressions lacks. Text can start like them, so the data after them must be valid too.
+func hasSmallZlibWindow(signature []byte) bool {
+	const deflateMethod, maxWindowCode, presetDictionaryFlag, checkDivisor = 8, 7, 0x20, 31
+	if len(signature) < 8 || signature[0]&0x0f != deflateMethod || signature[0]>>4 >= maxWindowCode ||
+		signature[1]&presetDictionaryFlag != 0 || binary.BigEndian.Uint16(signature)%checkDivisor != 0 {
+		return false
+	}
+	decoder, err := zlib.NewReader(bytes.NewReader(signature[:min(len(signature), signatureSize)]))
+	if err == nil {
+		_, err = io.Copy(io.Discard, decoder)
+	}
+	return err == nil || len(signature) >= signatureSize && isUnexpectedEnd(err)
+}
+
 // getDictionarySize returns the memory, in bytes, that the decoder of the stream with signature needs, or 0 if it is small.
 func getDictionarySize(signature []byte) int64 {
 	const xzBlockOffset, lzma2Filter, maxLZMA2Property = 12, "\x21\x01", 40
@@ -184,6 +198,9 @@ func getDictionarySize(signature []byte) int64 {
 func findCompression(signature []byte) *compression {
 	if hasLZMASignature(signature) {
 		return &compression{name: "LZMA", newReader: newLZMAReader}
+	}
+	if hasSmallZlibWindow(signature) {
+		return &compression{name: "zlib", newReader: newZlibReader}
 	}
 	for index, format := range compressions {
 		if bytes.HasPrefix(signature, []byte(format.magic)) {

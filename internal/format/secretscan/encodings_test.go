@@ -88,7 +88,7 @@ func listRareEncodings(t *testing.T, content []byte) map[string][]byte {
 		return bytes.Join(slices.Collect(slices.Chunk(base64.StdEncoding.AppendEncode(nil, content), 76)), []byte(separator))
 	}
 	archive, unrelated := encodeZip(t, zip.Deflate, "member", content), compressContent(t, xz.NewWriter, generateRandomBytes(300))
-	large := compressContent(t, newGzipWriter, slices.Concat(generateRandomBytes(maxTextSize), make([]byte, 1<<17), content))
+	large := compressContent(t, newGzipWriter, slices.Concat(generateRandomBytes(2<<20), make([]byte, 1<<17), content))
 	longWindow := append([]byte("\x28\xb5\x2f\xfd\x00\x90"), byte(len(compressed)<<3|1), byte(len(compressed)>>5), 0) // 256 MiB, and one raw block
 	return map[string][]byte{
 		"LZMA":                     compressContent(t, lzma.NewWriter, content),

@@ -2,7 +2,7 @@
 //
 // CheckRead searches bytes as a publication reads them, at several GB/s per core.
 // CheckFile covers what those bytes do not show: names, and compressed content at any
-// depth. Of an uncompressed file it reads only headers, so it does not delay model weights.
+// depth. Of an uncompressed file other than a text it reads only headers, so it does not delay model weights.
 //
 // The fleet's own keys are always refused, and other secrets unless their path is allowed.
 // A Scanner is safe for concurrent use.

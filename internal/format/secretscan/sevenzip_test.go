@@ -1,14 +1,17 @@
 package secretscan
 
 import (
-	"errors"
+	"bytes"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/bodgit/sevenzip"
 	"github.com/stretchr/testify/require"
 )
 
@@ -67,13 +70,31 @@ func TestDamagedPPMdStreamIsRefusedWithoutAPanic(t *testing.T) {
 	const streamOffset = 32
 	scanner, _ := createScannedFleet(t)
 	archive := runSevenZip(t, "-m0=PPMd", []byte("weights"))
-	var errs []error
+	var panicCount int
 	for offset := streamOffset + 1; offset < len(archive)/2; offset += 4001 {
 		damaged := slices.Clone(archive)
 		damaged[offset]++
-		errs = append(errs, checkEncodedContent(scanner.AllowSecrets(), damaged))
+		if err := checkEncodedContent(scanner.AllowSecrets(), damaged); causesDecoderPanic(t, damaged) {
+			require.ErrorContains(t, err, "its 7-Zip data cannot be searched")
+			panicCount++
+		}
 	}
-	require.ErrorContains(t, errors.Join(errs...), "its 7-Zip data cannot be searched")
+	require.Positive(t, panicCount, "no input makes the decoder panic")
+}
+
+// causesDecoderPanic reads every member of content without a Scanner, which reports only its first error.
+func causesDecoderPanic(t *testing.T, content []byte) (hasPanicked bool) {
+	t.Helper()
+	archive, err := sevenzip.NewReader(bytes.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	defer func() { _, hasPanicked = recover().(runtime.Error) }()
+	for _, member := range archive.File {
+		if decoder, err := member.Open(); err == nil {
+			_, _ = io.Copy(io.Discard, decoder)
+			decoder.Close()
+		}
+	}
+	return false
 }
 
 func FuzzSevenZipArchive(f *testing.F) {

@@ -90,8 +90,11 @@ func (a *archiveSearch) searchContainer(where location, stream *bufio.Reader) {
 		a.searchScript(where, bufio.NewReaderSize(stream, chunkSize))
 	case hasZipSignature(signature):
 		a.searchZipStream(where, bufio.NewReaderSize(stream, chunkSize))
-	case bytes.HasPrefix(signature, []byte(debianMagic)):
-		visitDebianMembers(stream, func(name string, content io.Reader) { a.searchStream(where.enterMember(name), content) })
+	case bytes.HasPrefix(signature, []byte(elfMagic)):
+		_, _ = io.CopyN(io.Discard, stream, max(findELFEnd(signature), int64(len(elfMagic))))
+		a.searchELFPayload(where, bufio.NewReaderSize(stream, textWindowSize))
+	case bytes.HasPrefix(signature, []byte(arMagic)):
+		visitArMembers(stream, func(name string, content io.Reader) { a.searchStream(where.enterMember(name), content) })
 	case format == nil && isText(signature):
 		a.searchText(where, bufio.NewReaderSize(stream, textWindowSize))
 		a.isTruncated = false // The end of a value is not known.
@@ -100,16 +103,36 @@ func (a *archiveSearch) searchContainer(where location, stream *bufio.Reader) {
 		a.reportError(where, newSecretError("%s data cannot be searched completely", format.name))
 		a.searchUnparsedArchive(where, bufio.NewReaderSize(stream, chunkSize))
 	default:
-		defer a.reserveMemory(getDictionarySize(signature))()
+		dictionary := &dictionaryCounter{search: a, where: where, unfilledBytes: getDictionarySize(signature)}
+		defer a.reserveMemory(dictionary.unfilledBytes)()
+		defer dictionary.releaseBytes()
 		content, err := format.newReader(stream)
 		isTruncated := isUnexpectedEnd(err)
 		if a.reportDecoderError(where, err); err == nil {
-			isTruncated = a.searchStream(where.enterMember(""), content)
+			isTruncated = a.searchStream(where.enterMember(""), io.TeeReader(content, dictionary))
 		}
 		// Other content often starts with the two bytes that identify zlib.
 		a.isTruncated = (isTruncated || a.isTruncated) && len(where) == 1 && format.name != "zlib"
 	}
 }
+
+// dictionaryCounter receives the output of a decoder, whose dictionary takes memory only as far as that has filled it.
+type dictionaryCounter struct {
+	search                     *archiveSearch
+	where                      location
+	filledBytes, unfilledBytes int64
+}
+
+func (c *dictionaryCounter) Write(data []byte) (int, error) {
+	size := min(int64(len(data)), c.unfilledBytes)
+	c.filledBytes, c.unfilledBytes = c.filledBytes+size, c.unfilledBytes-size
+	if c.search.dictionaryBytes += size; c.search.dictionaryBytes > maxFilledDictionaryBytes && size > 0 {
+		c.search.reportError(c.where, newSecretError("its search needs a dictionary of more than %d MiB in memory", maxFilledDictionaryBytes>>20))
+	}
+	return len(data), nil
+}
+
+func (c *dictionaryCounter) releaseBytes() { c.search.dictionaryBytes -= c.filledBytes }
 
 // searchScript searches compressed data that starts a line within chunkSize bytes, as in a self-extracting installer, and any ZIP archive.
 func (a *archiveSearch) searchScript(where location, stream *bufio.Reader) {
@@ -129,6 +152,7 @@ func (a *archiveSearch) searchNextPayload(where location, stream *bufio.Reader) 
 		_, payload, _ = bytes.Cut(payload, []byte("\n"))
 	}
 	script = script[:len(script)-len(payload)]
+	a.checkWrappedKey(where, script)
 	if offset := findBase64Archive(script); offset >= 0 {
 		_, _ = stream.Discard(offset)
 		a.searchStream(where.enterMember(""), newBase64Decoder(stream))

@@ -35,15 +35,21 @@ func hasZipSignature(signature []byte) bool {
 	return slices.ContainsFunc([]string{"", "PK00", descriptorMagic}, func(marker string) bool { return bytes.HasPrefix(signature, []byte(marker+zipMagic)) })
 }
 
-// isWholeFile reports whether archive starts with the header in signature. It does not if several are concatenated.
-func isWholeFile(archive *zip.Reader, signature []byte) bool {
+// openWholeZip returns the archive in file if that starts with the header in signature, or else nil. It does not if several are concatenated.
+func openWholeZip(file *io.SectionReader, signature []byte) *zip.Reader {
 	var header localHeader
 	headerSize, err := binary.Decode(signature, binary.LittleEndian, &header)
-	if err != nil || len(archive.File) == 0 {
-		return false
+	if err != nil || !hasZipSignature(signature) {
+		return nil
 	}
-	offset, _ := archive.File[0].DataOffset()
-	return offset == int64(headerSize)+int64(header.NameLength)+int64(header.ExtraLength)
+	archive, _ := zip.NewReader(file, file.Size()) // With ErrInsecurePath, it returns the archive too.
+	if archive == nil || len(archive.File) == 0 {
+		return nil
+	}
+	if offset, _ := archive.File[0].DataOffset(); offset != int64(headerSize)+int64(header.NameLength)+int64(header.ExtraLength) {
+		return nil
+	}
+	return archive
 }
 
 func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, archive *zip.Reader) {
