@@ -8,6 +8,6 @@
 
 **Fix.** A count of under five digits needs a leading zero or an adjacent shard (`TestUnpaddedTotalCountsShardsIfTwoAreAdjacent`), and such a counter after the word `step`, `epoch` or `iter` numbers no shard. The first version also exempted `rewriter-00001-of-00003`, as a model that tested it showed. Another then showed that `model-100-of-120` required a padded `099` (`TestShardNumbersNeedNoLeadingZeros`). A text pickle is no error page.
 
-**Cost and limits.** Without an index, a lone shard such as `-005-of-163` is accepted.
+**Cost and limits.** It accepted a lone shard such as `-005-of-163`, so [only the words exempt a counter now](incomplete-sources-under-final-names.md).
 
 **Tests.** `TestProgressInANameAndTextPicklesAreNoDefects` failed before the fix.

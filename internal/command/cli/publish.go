@@ -15,6 +15,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/remotesource"
+	"rackswarm/internal/support/memorylimit"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	maxPrintedHolderCount = 5
 	// maxPrintedPathCount limits each list of paths in the text of a dry run.
 	maxPrintedPathCount = 200
+	// publishHeapBudgetBytes leaves room for garbage beside the window of the source.
+	publishHeapBudgetBytes = chunking.WindowSize + 160<<20
 )
 
 type publishCommand struct {
@@ -128,6 +131,7 @@ func (c *publishCommand) Run(ctx context.Context, environment *environment, root
 
 // runPublication prints a dry run, or else publishes the release within follow and waits for its copies.
 func (c *publicationFlags) runPublication(ctx context.Context, environment *environment, operatorClient *operator.Operator, request operator.PublishRequest, follow rolloutFollower) error {
+	go memorylimit.Run(ctx, publishHeapBudgetBytes)
 	if c.DryRun {
 		plan, err := operatorClient.PlanPublication(ctx, request)
 		if err != nil {

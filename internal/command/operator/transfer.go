@@ -93,7 +93,7 @@ func (p *publisher) readSource(ctx context.Context, announced <-chan struct{}, n
 	if needsHashesFirst {
 		return p.transfer.Reader.HashAll(ctx)
 	}
-	if p.source.ListedBytes > chunking.WindowSize {
+	if !p.source.FitsInWindow() {
 		select {
 		case <-announced:
 		case <-time.After(maxReadDelay):
@@ -110,7 +110,7 @@ func (p *publisher) waitForAnnouncement(ctx context.Context, hashed <-chan struc
 	var draftTimer <-chan time.Time
 	switch {
 	case needsHashesFirst:
-	case p.source.ListedBytes > chunking.WindowSize:
+	case !p.source.FitsInWindow():
 		draftTimer = time.After(0) // Hashing will wait for the upload.
 	default:
 		draftTimer = time.After(draftDelay)
@@ -120,7 +120,7 @@ func (p *publisher) waitForAnnouncement(ctx context.Context, hashed <-chan struc
 		case <-hashed:
 			return p.release, true
 		case <-draftTimer:
-			if p.source.ListedBytes <= chunking.WindowSize && p.mayBePromotion() {
+			if p.source.FitsInWindow() && p.mayBePromotion() {
 				draftTimer = time.After(smallSourceDelay)
 				continue
 			}

@@ -49,6 +49,8 @@ var (
 	weightsVariant = regexp.MustCompile(`^consolidated\b|\.([bf][fp]\d+|(non_)?ema)\b`)
 	// randomSuffix matches the temporary names of the AWS CLI, and also names with a date or a commit.
 	randomSuffix = regexp.MustCompile(`\.\w+\.[[:xdigit:]]{8}$`)
+	// dateSuffix matches those of randomSuffix that are a date.
+	dateSuffix = regexp.MustCompile(`\.20\d\d[01]\d[0-3]\d$`)
 	// rsyncName matches the temporary names of rsync.
 	rsyncName = regexp.MustCompile(`(^|/)\.[^/]+\.\w+\.[[:alnum:]]{6}$`)
 	// auxiliaryPath matches files that only have the name of a model file: the empty markers of absent
@@ -79,6 +81,8 @@ func findDefect(filePath string, prefix []byte) string {
 	case downloadName.MatchString(filePath), randomSuffix.MatchString(filePath) && hasMixedCase(path.Ext(filePath)):
 		return "is an unfinished download"
 	case unfinishedCheckpoint.MatchString(filePath):
+		return checkpointDefect
+	case path.Base(filePath) == orbaxMetadataName && uncommittedCheckpoint.Match(prefix):
 		return checkpointDefect
 	case lfsPointer.Match(prefix):
 		return "is a Git LFS pointer, not the file itself (run git lfs pull)"
@@ -138,12 +142,14 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 		}
 		sizeBytes += table.Size
 	}
-	isReported := map[string]bool{}
+	isReported, isSourceShardSet := map[string]bool{}, listSourceShardSets(tables)
 	for index, table := range tables {
 		defect := cmp.Or(inspections[index].defect, findUnwrittenRange(&table, inspections[index].holes))
 		// The weights of an OpenVINO graph have no header, and are empty if it has no constants.
 		isRawWeights := (defect == emptyModelDefect || defect == zeroHeaderDefect) && isPresent[strings.TrimSuffix(table.Path, ".bin")+".xml"]
-		if defect != "" && !isRawWeights {
+		// An earlier Orbax marks its commit only with this file.
+		isCommitted := defect == checkpointDefect && path.Base(table.Path) == orbaxMetadataName && isPresent[path.Join(path.Dir(table.Path), "commit_success.txt")]
+		if defect != "" && !isRawWeights && !isCommitted {
 			defects = append(defects, fmt.Sprintf("%q %s", table.Path, defect))
 		} else if table.IsTruncated {
 			defects = append(defects, fmt.Sprintf("%q is a truncated %s file of %d bytes", table.Path, table.Format, table.Size))
@@ -151,6 +157,12 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 		shardPaths := inspections[index].shardPaths
 		if isUnusedIndex(shardPaths, isPresent, formatsByDirectory[path.Dir(table.Path)]) {
 			shardPaths = nil
+		}
+		if isStaleIndex(shardPaths, isPresent, isSourceShardSet) {
+			// An immutable revision is as its author made it. A directory may be receiving the shards of the index.
+			if shardPaths = nil; !inspections[index].isImmutable {
+				defects = append(defects, fmt.Sprintf("%q names only missing shards, beside those of another set (if it is stale, leave it out with --exclude)", table.Path))
+			}
 		}
 		if !isIndexed[table.Path] && (table.Format != "" || table.IsSkipped && path.Ext(table.Path) != ".bin" || tensorFlowShardName.MatchString(table.Path)) {
 			shardPaths = append(shardPaths, listAdjacentShards(table.Path, isPresent)...)
@@ -162,6 +174,7 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 			}
 		}
 	}
+	defects = append(defects, listRenamedShardDefects(tables)...)
 	if sizeBytes == 0 {
 		defects = append(defects, fmt.Sprintf("every file is empty, such as %q", tables[0].Path))
 	}
@@ -215,6 +228,53 @@ func isUnusedIndex(shardPaths []string, isPresent, isPresentFormat map[string]bo
 		!slices.ContainsFunc(shardPaths, func(shardPath string) bool { return isPresent[shardPath] })
 }
 
+// getShardSetName returns filePath without its numbers, or "" if it names no shard.
+func getShardSetName(filePath string) string {
+	if match := shardName.FindStringSubmatch(filePath); match != nil && !progressName.MatchString(filePath) {
+		return match[1] + match[4]
+	}
+	return ""
+}
+
+// listSourceShardSets marks the getShardSetName of each model that no base release supplies.
+func listSourceShardSets(tables []layout.Table) map[string]bool {
+	isListed := map[string]bool{}
+	for _, table := range tables {
+		if table.Format != "" && getShardSetName(table.Path) != "" {
+			isListed[getShardSetName(table.Path)] = true
+		}
+	}
+	return isListed
+}
+
+// isStaleIndex reports an index without any of its shards, beside shards of the same name with another count. A quantized copy of a repository may keep one.
+func isStaleIndex(shardPaths []string, isPresent, isSourceShardSet map[string]bool) bool {
+	return len(shardPaths) > 0 && !slices.ContainsFunc(shardPaths, func(shardPath string) bool {
+		return isPresent[shardPath] || !isSourceShardSet[getShardSetName(shardPath)]
+	})
+}
+
+// listRenamedShardDefects describes each shard of a GGUF model that lacks its number in its name, and whose directory has too few shards.
+func listRenamedShardDefects(tables []layout.Table) (defects []string) {
+	type shardSet struct {
+		directory  string
+		shardCount int // zero for the files of a base release, whose headers are not read
+	}
+	fileCounts := map[shardSet]int{}
+	for _, table := range tables {
+		if table.ShardCount > 1 || table.IsSkipped && path.Ext(table.Path) == ".gguf" {
+			fileCounts[shardSet{path.Dir(table.Path), table.ShardCount}]++
+		}
+	}
+	for _, table := range tables {
+		directory := path.Dir(table.Path)
+		if table.ShardCount > 1 && getShardSetName(table.Path) == "" && fileCounts[shardSet{directory, table.ShardCount}]+fileCounts[shardSet{directory, 0}] < table.ShardCount {
+			defects = append(defects, fmt.Sprintf("%q is one of %d shards, of which others are missing", table.Path, table.ShardCount))
+		}
+	}
+	return defects
+}
+
 // listAdjacentShards returns the shards before and after filePath, if its name numbers it. Numbers start at 0 or 1.
 func listAdjacentShards(filePath string, isPresent map[string]bool) []string {
 	match, first := shardName.FindStringSubmatch(filePath), 1
@@ -231,9 +291,6 @@ func listAdjacentShards(filePath string, isPresent map[string]bool) []string {
 			return unpadded
 		}
 		return fmt.Sprintf("%s-%0*d-of-%s%s", match[1], len(match[2]), number, match[3], match[4])
-	}
-	if isPadded := len(match[3]) >= 5 || match[3][0] == '0'; !isPadded && !isPresent[formatPath(number-1)] && !isPresent[formatPath(number+1)] {
-		return nil // It may count training steps.
 	}
 	if isPresent[formatPath(0)] {
 		first = 0

@@ -144,7 +144,7 @@ func TestCutRefusesPlaceholdersOfModels(t *testing.T) {
 	}
 	valid := map[string]string{
 		"weights.dvc": "outs:\n- path: weights\n", "weights/a/b": "x", "notes.dvc": "text", "model.xml": "<net/>", "model.bin": zeros + "x",
-		"weights.bin": zeros + "x", "model.pt.20270101": "x", "model.pt.3abcfed0": "x",
+		"weights.bin": zeros + "x", "model.pt.20270101": "x", "model.safetensors.3abcfed0": smallSafetensors,
 	}
 	require.NoError(t, cutTree(t, valid, ListOptions{}, CutOptions{}))
 }
@@ -237,11 +237,26 @@ func TestProgressInANameAndTextPicklesAreNoDefects(t *testing.T) {
 	}
 }
 
-func TestUnpaddedTotalCountsShardsIfTwoAreAdjacent(t *testing.T) {
+func TestUnpaddedTotalCountsShards(t *testing.T) {
 	files := map[string]string{"model-001-of-120.safetensors": smallSafetensors}
-	require.NoError(t, cutTree(t, files, ListOptions{}, CutOptions{}))
+	require.ErrorContains(t, cutTree(t, files, ListOptions{}, CutOptions{}), "model-002-of-120")
 	files["model-002-of-120.safetensors"] = smallSafetensors
 	require.ErrorContains(t, cutTree(t, files, ListOptions{}, CutOptions{}), "model-003-of-120")
+}
+
+func TestUnfinishedSourceUnderItsFinalNameIsRefused(t *testing.T) {
+	const uncommitted = `{"init_timestamp_nsecs": 1, "commit_timestamp_nsecs": null}`
+	// It has no tensor, and split.count is the 16-bit number 2.
+	const shard = "GGUF\x03\x00\x00\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00" + "\x01\x00\x00\x00\x00\x00\x00\x00" + "\x0b\x00\x00\x00\x00\x00\x00\x00split.count\x02\x00\x00\x00\x02\x00"
+	for expectedText, test := range map[string]struct{ refused, accepted map[string]string }{
+		"Orbax":               {map[string]string{"1/_CHECKPOINT_METADATA": uncommitted}, map[string]string{"1/_CHECKPOINT_METADATA": `{"commit_timestamp_nsecs": 2}`}},
+		"has not finished":    {map[string]string{"_CHECKPOINT_METADATA": uncommitted}, map[string]string{"_CHECKPOINT_METADATA": uncommitted, "commit_success.txt": "ok"}},
+		"one of 2 shards":     {map[string]string{"model.gguf": shard, "other.gguf": smallGGUF}, map[string]string{"a.gguf": shard, "b.gguf": shard}},
+		"unfinished download": {map[string]string{"model.engine.3fa9c07e": "engine"}, map[string]string{"model.engine.20270109": "engine", "notes.txt.3fa9c07e": "text"}},
+	} {
+		require.ErrorContains(t, cutTree(t, test.refused, ListOptions{}, CutOptions{}), expectedText)
+		require.NoError(t, cutTree(t, test.accepted, ListOptions{}, CutOptions{}), expectedText)
+	}
 }
 
 func TestShardNumbersNeedNoLeadingZeros(t *testing.T) {

@@ -14,7 +14,11 @@ var (
 		`\.locks/(models|datasets|spaces)--[^/]+|\.msc|\.mdl|\.mv|\._____temp)($|/)`)
 	// unfinishedCheckpoint matches the directory that Orbax renames once it has written a checkpoint.
 	unfinishedCheckpoint = regexp.MustCompile(`\.orbax-checkpoint-tmp(-\d+)?($|/)`)
+	// uncommittedCheckpoint matches the file orbaxMetadataName until the commit, also where Orbax renames no directory.
+	uncommittedCheckpoint = regexp.MustCompile(`"commit_timestamp_nsecs"\s*:\s*null`)
 )
+
+const orbaxMetadataName = "_CHECKPOINT_METADATA"
 
 // findDownloadMetadata returns the path of the metadata that entryPath is, or is below. It returns "" for any other entry.
 func findDownloadMetadata(entryPath string) string {

@@ -34,6 +34,7 @@ type inspection struct {
 	shardPaths   []string // of a shard index
 	holes        []byteRange
 	trackedPaths []string // of a DVC pointer
+	isImmutable  bool     // The source declares a digest of the file.
 	// truncationError is the ErrIncomplete of ListOptions.CheckFile, or nil.
 	truncationError error
 }
@@ -70,7 +71,7 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 				return checkError
 			}
 			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
-			inspections[index].holes, inspections[index].truncationError = holes[index], checkError
+			inspections[index].holes, inspections[index].truncationError, inspections[index].isImmutable = holes[index], checkError, source.digest != nil
 			return err
 		})
 	})
@@ -136,7 +137,7 @@ func inspectFile(ctx context.Context, file layout.File) (layout.Table, inspectio
 	var result inspection
 	if file.Reader != nil {
 		limit := int64(prefixSize)
-		if isShardIndex(file.Path) {
+		if isShardIndex(file.Path) || path.Base(file.Path) == orbaxMetadataName {
 			limit = maxReferrerSize
 		} else if path.Ext(file.Path) == dvcExtension {
 			limit = maxDVCPointerSize
@@ -159,17 +160,21 @@ func inspectFile(ctx context.Context, file layout.File) (layout.Table, inspectio
 	return table, result, err
 }
 
-// findTemporaryFileDefect checks file under the name that a download would give it. Its own
-// name is no defect, since a valid model may end in a date or a commit.
+// findTemporaryFileDefect checks file under the name that a download would give it. A valid model may end
+// in a date or a commit too, so one with a date, or whose format proves it complete, has no defect.
 func findTemporaryFileDefect(ctx context.Context, file layout.File, prefix []byte) (string, error) {
 	finalPath := getFinalPath(file.Path)
 	if finalPath == file.Path {
 		return "", nil
 	}
+	hasDate := dateSuffix.MatchString(file.Path)
 	file.Path = finalPath
 	table, err := layout.ReadTable(ctx, file)
 	if table.IsTruncated {
 		return "is an unfinished download", err
+	}
+	if table.Format == "" && !hasDate && hasModelHeader(finalPath) && !auxiliaryPath.MatchString(finalPath) {
+		return "has the name of an unfinished download, and a format that cannot prove it complete", err
 	}
 	return findDefect(finalPath, prefix), err
 }

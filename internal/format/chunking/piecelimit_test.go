@@ -2,6 +2,7 @@ package chunking
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,5 +32,18 @@ func TestDefaultCutsOfLargeModelsStayFarBelowThePieceLimit(t *testing.T) {
 			t.Log(sizeBytes, tensorSize, pieceCount)
 			require.Less(t, pieceCount, manifest.MaxPieceCount/2, "%d bytes in tensors of %d", sizeBytes, tensorSize)
 		}
+	}
+}
+
+func TestWindowLeavesRoomForManyPieces(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(directory+"/data", nil, 0o600))
+	require.NoError(t, os.Truncate(directory+"/data", WindowSize))
+	listing, err := ListDirectory(t.Context(), directory, ListOptions{})
+	require.NoError(t, err)
+	for pieceSize, expected := range map[int]int{64 << 10: WindowSize, MinPieceSize: WindowSize - 64<<20} {
+		source, err := listing.OpenSource(t.Context(), CutOptions{PieceSize: pieceSize}, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, source.windowSize, "pieces of %d bytes", pieceSize)
 	}
 }

@@ -13,6 +13,9 @@ const (
 	// 80 ms, over which the origin says which pieces it lacks, it allows about 2 GB/s.
 	WindowSize = 256 << 20
 
+	// pieceOverheadBytes is the measured memory of a publication for each piece, beside its content.
+	pieceOverheadBytes = 320
+
 	// A piece leaves only once its segment is hashed, so a source has targetSegmentCount segments, within limits.
 	targetSegmentCount = 64
 	minSegmentSize     = 8 << 20
@@ -23,6 +26,14 @@ const (
 	// bucketBlockSize takes about as long to arrive from an object store as its first byte.
 	bucketBlockSize = 4 << 20
 )
+
+// computeWindowSize returns WindowSize less the memory for pieceCount pieces, in whole segments, and at least two segments.
+func computeWindowSize(pieceCount int) int {
+	return max(WindowSize-pieceCount*pieceOverheadBytes/maxSegmentSize*maxSegmentSize, 2*maxSegmentSize)
+}
+
+// FitsInWindow reports whether a Reader can hash the whole source before any segment is released.
+func (s *Source) FitsInWindow() bool { return s.ListedBytes <= int64(s.windowSize) }
 
 // block is a range of consecutive pieces of one file.
 type block struct {

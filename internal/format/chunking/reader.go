@@ -29,6 +29,8 @@ type Reader struct {
 	hashes []manifest.Digest
 	// contentHashers are by the index of a listed file.
 	contentHashers []contentHasher
+	// checksumVerifiers is nil in a rereader.
+	checksumVerifiers map[int]*checksumVerifier
 	// isRereading is set if hashes are those of an earlier Reader, and each piece must match them.
 	isRereading bool
 
@@ -44,7 +46,7 @@ func (s *Source) NewReader() *Reader {
 	}
 	segments := s.planSegments(func(int) bool { return true }, s.windowSize)
 	s.planDigestSteps(segments)
-	return &Reader{source: s, segments: segments, hashes: hashes, contentHashers: make([]contentHasher, len(s.listing.files))}
+	return &Reader{source: s, segments: segments, hashes: hashes, contentHashers: make([]contentHasher, len(s.listing.files)), checksumVerifiers: s.newChecksumVerifiers()}
 }
 
 // NewRereader returns a Reader of only the pieces at indexes, which are ascending and hashed.
@@ -182,6 +184,9 @@ func (r *Reader) hashBlock(hashed *block, read fileRange, onHashed func(*block))
 	}
 	if location := r.source.locations[hashed.start]; !r.isRereading {
 		r.contentHashers[location.fileIndex].addRange(r.source.FingerprintAlgorithm, r.source.listing.files[location.fileIndex].version.size, location.offset, data[:hashed.size])
+		if err := r.checksumVerifiers[location.fileIndex].addRange(location.offset, data[:hashed.size]); err != nil {
+			return err
+		}
 	}
 	hashed.data, hashed.buffer = data, read.data
 	onHashed(hashed)
@@ -264,7 +269,7 @@ func (r *Reader) BorrowPiece(index int) (data []byte, release func()) {
 
 // HashAll is Run for a caller that needs no bytes before it has every hash.
 func (r *Reader) HashAll(ctx context.Context) error {
-	if r.source.ListedBytes > int64(r.source.windowSize) {
+	if !r.source.FitsInWindow() {
 		r.DiscardPieces()
 	}
 	return r.Run(ctx)

@@ -16,7 +16,7 @@ const (
 	maxSearchPieceCount    = 1 << 23
 )
 
-// maxVariantPieceCount bounds the memory of ReconstructManifest, which tries no further size after a manifest with more pieces.
+// maxVariantPieceCount bounds the memory of ReconstructManifest, which tries no smaller size after a manifest with more pieces.
 const maxVariantPieceCount = 1 << 17
 
 // ReconstructManifest returns the manifest of the listed files whose digest satisfies isMatch, or nil if it finds none. Each file of a release
@@ -33,10 +33,11 @@ func (l *Listing) ReconstructManifest(ctx context.Context, options CutOptions, b
 	}
 	var variants []*manifest.Manifest
 	variantsByAlgorithm := map[manifest.HashAlgorithm][]*manifest.Manifest{}
-	for _, options.PieceSize = range pieceSizes {
-		if len(variantsByAlgorithm[manifest.SHA256]) >= 2 && len(variants[len(variants)-1].Pieces) > maxVariantPieceCount {
-			break
+	for position, pieceSize := range pieceSizes {
+		if position >= 2 && pieceSize <= maxPieceSize && len(variants[len(variants)-1].Pieces) > maxVariantPieceCount {
+			continue
 		}
+		options.PieceSize = pieceSize
 		for _, options.HashAlgorithm = range []manifest.HashAlgorithm{manifest.BLAKE3, manifest.SHA256} {
 			added, err := l.hashSource(ctx, options, base)
 			if err != nil { // The pieces have become too many, or the caller's own read fails too.

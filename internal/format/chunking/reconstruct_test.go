@@ -24,13 +24,17 @@ func TestReconstructionTriesNoSmallerSizeAfterALargeManifest(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "data"), content, 0o600))
 	listing, err := ListDirectory(t.Context(), directory, ListOptions{})
 	require.NoError(t, err)
-	// The search starts with these two sizes. It would then try 2 * MinPieceSize.
-	isTried := map[manifest.Digest]bool{}
-	require.Nil(t, listing.ReconstructManifest(t.Context(), CutOptions{PieceSize: MinPieceSize}, nil, 4*MinPieceSize, func(digest manifest.Digest) bool {
-		isTried[digest] = true
-		return false
-	}))
-	require.Len(t, isTried, 2)
+	// The search starts with 4 * MinPieceSize and MinPieceSize.
+	digests := map[int]manifest.Digest{}
+	for _, pieceSize := range []int{2 * MinPieceSize, 8 * MinPieceSize} {
+		expected, err := listing.hashSource(t.Context(), CutOptions{PieceSize: pieceSize}, nil)
+		require.NoError(t, err)
+		digests[pieceSize] = manifest.ComputeDigest(expected.Marshal())
+	}
+	require.NotNil(t, listing.ReconstructManifest(t.Context(), CutOptions{PieceSize: MinPieceSize}, nil, 4*MinPieceSize, func(digest manifest.Digest) bool {
+		require.NotEqual(t, digests[2*MinPieceSize], digest)
+		return digest == digests[8*MinPieceSize]
+	}), "a larger size is still tried")
 }
 
 // The piece size also selects the tensor boundaries at which a file is cut, so no piece may have that size.

@@ -106,12 +106,13 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 
 	source := &Source{
 		Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes, FingerprintAlgorithm: manifest.FingerprintXXH3,
-		Location: l.Location, IsBasePath: map[string]bool{}, listing: l, baseFiles: options.BaseFiles, windowSize: WindowSize, hashAlgorithms: cuts.HashAlgorithms,
+		Location: l.Location, IsBasePath: map[string]bool{}, listing: l, baseFiles: options.BaseFiles, hashAlgorithms: cuts.HashAlgorithms,
 	}
 	source.Layout.Files, source.Tables = slices.Grow(source.Layout.Files, len(entries)), slices.Grow(source.Tables, len(entries))
 	for _, entry := range entries {
 		source.appendFile(entry)
 	}
+	source.windowSize = computeWindowSize(len(source.Layout.Pieces))
 	if err := source.Layout.ValidateLayout(); err != nil {
 		return nil, err
 	}

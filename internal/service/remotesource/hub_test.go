@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/format/chunking/layout/layouttest"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/remotesource/hubtest"
 )
@@ -273,4 +274,24 @@ func TestFileVersionsOfAHubDependOnTheContent(t *testing.T) {
 	expected := hashVersions("old")
 	require.Equal(t, expected, hashVersions("old"))
 	require.NotEqual(t, expected, hashVersions("new"))
+}
+
+func TestStaleShardIndexIsAcceptedOnlyInAnImmutableRevision(t *testing.T) {
+	shard := string(layouttest.EncodeSafetensors("", []layouttest.Tensor{{Name: "weight", Data: []byte("data")}}))
+	contents := map[string]string{
+		"model.safetensors.index.json":     `{"weight_map": {"a": "model-00001-of-00005.safetensors", "b": "model-00005-of-00005.safetensors"}}`,
+		"model-00001-of-00002.safetensors": shard,
+	}
+	startHub(t, writeFiles(t, contents), nil)
+	requireFailure(t, hubSource, Options{}, `"model-00002-of-00002.safetensors" is missing`)
+
+	contents["model-00002-of-00002.safetensors"] = shard
+	startHub(t, writeFiles(t, contents), nil)
+	_, _, err := hashSource(t.Context(), hubSource, Options{})
+	require.NoError(t, err)
+
+	listing, err := chunking.ListDirectory(t.Context(), writeFiles(t, contents), chunking.ListOptions{})
+	require.NoError(t, err)
+	_, err = hashListing(t.Context(), listing)
+	require.ErrorContains(t, err, "if it is stale, leave it out with --exclude")
 }

@@ -44,14 +44,14 @@ var ggufTensorTypes = map[uint64]struct {
 
 // parseGGUF reads little-endian versions 2 and 3: metadata, then each tensor's
 // name, shape, type and offset, then the aligned data.
-func parseGGUF(file *io.SectionReader) ([]Tensor, error) {
+func (t *Table) parseGGUF(file *io.SectionReader) ([]Tensor, error) {
 	input := newScanner(file)
 	input.skipBytes(uint64(len(ggufMagic)))
 	if version := input.readUint(4); version != 2 && version != 3 {
 		return nil, errMalformed
 	}
 	tensorCount := input.readCount(8, maxTensorCount)
-	alignment := readGGUFAlignment(input)
+	alignment := t.readGGUFMetadata(input)
 
 	var tensors []Tensor
 	var offsets []int64
@@ -86,15 +86,17 @@ func parseGGUF(file *io.SectionReader) ([]Tensor, error) {
 	return tensors, nil
 }
 
-// readGGUFAlignment consumes the metadata, and returns the alignment of the data.
-func readGGUFAlignment(input *scanner) int64 {
+// readGGUFMetadata sets ShardCount, and returns the alignment of the data.
+func (t *Table) readGGUFMetadata(input *scanner) int64 {
 	alignment := int64(ggufDefaultAlignment)
 	for remaining := input.readCount(8, maxTensorCount); remaining > 0 && input.err == nil; remaining-- {
-		key, valueType := readGGUFString(input), input.readUint(4)
-		if key == "general.alignment" && ggufValueSizes[valueType] == 4 {
+		switch key, valueType := readGGUFString(input), input.readUint(4); {
+		case key == "general.alignment" && ggufValueSizes[valueType] == 4:
 			alignment = int64(input.readUint(4))
 			input.checkCondition(alignment > 0)
-		} else {
+		case key == "split.count" && ggufValueSizes[valueType] == 2:
+			t.ShardCount = int(input.readUint(2))
+		default:
 			skipGGUFValues(input, valueType, 1, 0)
 		}
 	}

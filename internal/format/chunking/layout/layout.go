@@ -8,12 +8,14 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path"
 	"runtime"
+	"slices"
 	"strings"
 
 	"rackswarm/internal/support/parallel"
@@ -58,6 +60,17 @@ type Table struct {
 	// ExternalTensors maps the path of each data file that this file refers to,
 	// present or not, to the tensors in it.
 	ExternalTensors map[string][]Tensor
+	// Checksums are those of the uncompressed members of a ZIP archive, also within a tar archive. They are in ascending order of offset.
+	Checksums []MemberChecksum
+	// ShardCount is the number of files of a split GGUF model, as its header states it, or zero.
+	ShardCount int
+}
+
+// MemberChecksum is the CRC-32 that an archive states for Size bytes at Offset in the file.
+type MemberChecksum struct {
+	Name         string
+	Offset, Size int64
+	CRC          uint32
 }
 
 // ReadTables returns the table of each file, in the order of files. It fails
@@ -117,10 +130,10 @@ func (t *Table) parseFile(file *io.SectionReader, isTopLevel bool) {
 	switch {
 	case strings.HasPrefix(signature, zipMagic):
 		format = "ZIP"
-		tensors, t.Compression, err = parseZip(file)
+		tensors, err = t.parseZip(file)
 	case strings.HasPrefix(signature, ggufMagic):
 		format = FormatGGUF
-		tensors, err = parseGGUF(file)
+		tensors, err = t.parseGGUF(file)
 	case strings.HasPrefix(signature, numpyMagic):
 		format = "NumPy"
 		tensors, err = parseNumPy(file)
@@ -130,7 +143,7 @@ func (t *Table) parseFile(file *io.SectionReader, isTopLevel bool) {
 		format, err = "PyTorch", checkLegacyPyTorch(file)
 	case isTopLevel && hasTarSignature(signature):
 		format = "tar"
-		tensors, err = parseTar(file)
+		tensors, err = t.parseTar(file)
 	case hasSafetensorsSignature(signature):
 		format = "safetensors"
 		tensors, err = parseSafetensors(file)
@@ -146,7 +159,10 @@ func (t *Table) parseFile(file *io.SectionReader, isTopLevel bool) {
 	}
 	if err == nil {
 		t.Format, t.Tensors, t.ExternalTensors = format, tensors, externalTensors
-	} else if errors.Is(err, errTruncated) {
+		slices.SortFunc(t.Checksums, func(a, b MemberChecksum) int { return cmp.Compare(a.Offset, b.Offset) })
+		return
+	}
+	if t.Checksums = nil; errors.Is(err, errTruncated) {
 		t.Format, t.IsTruncated = format, true
 	}
 }

@@ -23,7 +23,7 @@ func hasTarSignature(signature string) bool {
 
 // parseTar returns the tensors of each member that is a model file, and every
 // other member as one tensor. A .nemo file is such an archive.
-func parseTar(file *io.SectionReader) ([]Tensor, error) {
+func (t *Table) parseTar(file *io.SectionReader) ([]Tensor, error) {
 	archive := tar.NewReader(file)
 	var tensors []Tensor
 	var dataEnd int64
@@ -50,7 +50,7 @@ func parseTar(file *io.SectionReader) ([]Tensor, error) {
 		if dataEnd = offset + header.Size; memberCount >= maxTarMemberCount {
 			continue
 		}
-		memberTensors, isTruncated := parseMember(file, header.Name, offset, header.Size)
+		memberTensors, isTruncated := t.parseMember(file, header.Name, offset, header.Size)
 		if isTruncated {
 			return nil, errTruncated
 		}
@@ -73,8 +73,8 @@ func isSparseMember(header *tar.Header) bool {
 	return header.PAXRecords["GNU.sparse.realsize"] != "" || header.PAXRecords["GNU.sparse.size"] != ""
 }
 
-// parseMember returns the tensors of an archive's member, with offsets in the archive.
-func parseMember(archive *io.SectionReader, name string, offset, size int64) (tensors []Tensor, isTruncated bool) {
+// parseMember returns the tensors of an archive's member, with offsets in the archive, and adds its Checksums.
+func (t *Table) parseMember(archive *io.SectionReader, name string, offset, size int64) (tensors []Tensor, isTruncated bool) {
 	member := Table{Path: name}
 	member.parseFile(io.NewSectionReader(archive, offset, size), false)
 	if len(member.Tensors) == 0 {
@@ -86,6 +86,10 @@ func parseMember(archive *io.SectionReader, name string, offset, size int64) (te
 		if tensor.Name == "" {
 			tensor.Name = path.Base(name)
 		}
+	}
+	for _, checksum := range member.Checksums {
+		checksum.Offset += offset
+		t.Checksums = append(t.Checksums, checksum)
 	}
 	return member.Tensors, member.IsTruncated
 }

@@ -11,24 +11,25 @@ import (
 )
 
 const (
-	zipMagic = "PK\x03\x04"
+	zipMagic          = "PK\x03\x04"
+	zipEncryptionFlag = 1
 	// maxZipDirectoryBytes fits about 200,000 members, and bounds the memory of zip.NewReader.
 	maxZipDirectoryBytes = 16 << 20
 )
 
 // parseZip returns each member of a ZIP archive as a tensor. torch.save and
-// numpy.savez store one uncompressed member per tensor. compression is that of Table.
-func parseZip(file *io.SectionReader) (_ []Tensor, compression string, _ error) {
+// numpy.savez store one uncompressed member per tensor. It sets Compression and Checksums.
+func (t *Table) parseZip(file *io.SectionReader) ([]Tensor, error) {
 	reader := &boundedReader{ctx: context.Background(), reader: file, remainingBytes: maxZipDirectoryBytes}
 	archive, err := zip.NewReader(reader, file.Size())
 	reader.remainingBytes = maxReadBytes
 	switch {
 	case errors.Is(err, zip.ErrFormat) && !hasZipEndRecord(file): // The central directory, which comes last, is missing.
-		return nil, "", errTruncated
+		return nil, errTruncated
 	case err != nil && !errors.Is(err, zip.ErrInsecurePath): // Names are never used as paths here.
-		return nil, "", err
+		return nil, err
 	case len(archive.File) > maxTensorCount:
-		return nil, "", errMalformed
+		return nil, errMalformed
 	}
 	storages := readPyTorchStorages(archive)
 	tensors := make([]Tensor, len(archive.File))
@@ -39,7 +40,11 @@ func parseZip(file *io.SectionReader) (_ []Tensor, compression string, _ error) 
 		}
 		offset, err := member.DataOffset()
 		if err != nil {
-			return nil, "", err
+			return nil, err
+		}
+		// PyTorch can omit the checksum.
+		if member.Method == zip.Store && member.Flags&zipEncryptionFlag == 0 && member.CRC32 != 0 && member.CompressedSize64 > 0 {
+			t.Checksums = append(t.Checksums, MemberChecksum{Name: member.Name, Offset: offset, Size: int64(member.CompressedSize64), CRC: member.CRC32})
 		}
 		// PyTorch names the top directory after the file, which a rename changes.
 		tensor := Tensor{Name: path.Base(member.Name), Offset: offset, Size: int64(member.CompressedSize64)}
@@ -51,9 +56,9 @@ func parseZip(file *io.SectionReader) (_ []Tensor, compression string, _ error) 
 		tensors[index] = tensor
 	}
 	if compressedBytes > uint64(file.Size()/2) {
-		compression = "ZIP"
+		t.Compression = "ZIP"
 	}
-	return tensors, compression, nil
+	return tensors, nil
 }
 
 // hasZipEndRecord reports whether a complete end record is near the end of file. A PyTorch .distcp
