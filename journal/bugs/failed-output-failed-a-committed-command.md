@@ -8,6 +8,6 @@
 
 **Fix.** A command that changes something warns on stderr, and continues. Its exit code describes the change. A command whose only effect is its output, such as `status` or `publish --dry-run`, still fails.
 
-**Cost.** Exit code 0 no longer proves that the JSON document was written.
+**Cost.** None, since [a missing JSON document fails the command](exit-code-zero-without-json-document.md).
 
 **Test.** `TestFailedOutputDoesNotFailACommittedCommand` failed before the fix.

@@ -13,7 +13,7 @@ func TestFixDoesNotReadABaseThatWasSearched(t *testing.T) {
 	const modelSize = 8 << 20
 	fleet := StartFleet(t, 1)
 	files := map[string][]byte{"language.arpa": GenerateBytes(1, modelSize)}
-	for index := range 40 { // Deleting so many leaves the fingerprint of v2 unknown.
+	for index := range 40 {
 		files["old/"+strings.Repeat("x", 1+index)] = []byte("x")
 	}
 	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v1", "--wait")

@@ -22,7 +22,8 @@ func TestFailedOutputDoesNotFailACommittedCommand(t *testing.T) {
 	result := fleet.runWithFailingStdout("publish", source, "--name", "v1", "--wait").RequireSuccess(t)
 	require.Contains(t, result.Stderr, "the output is incomplete")
 	fleet.RequireActive(source)
-	fleet.runWithFailingStdout("limit", "--site-link", "1Gbit", "--json").RequireSuccess(t)
+	fleet.runWithFailingStdout("limit", "--site-link", "1Gbit", "--json").RequireFailure(t, 1, "whose outcome is succeeded", "no space left")
+	require.Contains(t, fleet.MustRun("limit").Stdout, "1 Gbit")
 	for _, command := range []string{"limit", "status", "trackers"} {
 		fleet.runWithFailingStdout(command).RequireFailure(t, 1, "no space left")
 	}

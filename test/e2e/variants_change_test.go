@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,4 +57,20 @@ func TestChangeBetweenTwoVariantsFailsThePublication(t *testing.T) {
 			require.ErrorIs(t, err, chunking.ErrSourceChanged, "%s, dry run %t", changedPath, isDryRun)
 		}
 	}
+}
+
+func TestDryRunWithoutVariantsIsComparedWithEachActiveVariant(t *testing.T) {
+	t.Parallel()
+	fleet, first := startMixedFleet(t), writeVariants(t, 1)
+	fleet.MustRun(first.buildArgs("publish", "v1", "--wait")...)
+	var document struct {
+		chunking.Changes
+
+		UploadBytes int64    `json:"upload_bytes"`
+		Warnings    []string `json:"warnings"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("publish", first.h100, "--name", "v2", "--dry-run", "--json").Stdout), &document))
+	require.Equal(t, chunking.Changes{AddedPaths: []string{}, ReplacedPaths: []string{"model.engine"}, RemovedPaths: []string{}}, document.Changes)
+	require.Zero(t, document.UploadBytes)
+	require.NotContains(t, strings.Join(document.Warnings, "\n"), "lacks the manifest")
 }

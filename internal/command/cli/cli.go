@@ -93,7 +93,7 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		// A write to a closed stderr then fails with EPIPE. Hooks would inherit signal.Ignore.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
-	if err == nil && isOutputOptional(command) {
+	if err == nil && isOutputOptional(command) && !isJSONRequested(command) { // The document is written last, and its reader needs it.
 		process.stdout = &optionalOutput{stdout: stdout, stderr: stderr}
 	}
 	if err == nil && command.Selected().Tag.Has(nodeTag) {

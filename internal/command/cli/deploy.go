@@ -69,6 +69,9 @@ func (d *deployment) deployRelease(ctx context.Context) error {
 	case err != nil:
 		return err
 	case d.Source == "" && d.DryRun:
+		if err := d.operator.CheckDeployable(ctx, string(d.Name)); err != nil {
+			return err
+		}
 		return d.environment.printResult(fmt.Sprintf("Dry run of release %s; nothing is changed.\n", d.Name), map[string]any{"channel": d.Channel, "release": d.Name, "is_dry_run": true})
 	case d.Source == "":
 		return d.followPlan(ctx, d.environment, d.operator, func(ctx context.Context, operatorClient *operator.Operator) (*operator.Rollout, error) {

@@ -93,7 +93,10 @@ func (e *environment) writeDocument(ctx context.Context, commandError error) err
 	}
 	encoder := json.NewEncoder(e.document.output)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(e.document.fields)
+	if err := encoder.Encode(e.document.fields); err != nil {
+		return fmt.Errorf("write the JSON document, whose outcome is %s: %w", e.document.fields["outcome"], err)
+	}
+	return nil
 }
 
 func selectOutcome(ctx context.Context, err error) outcome {

@@ -111,17 +111,44 @@ func (p *publisher) planPart(ctx context.Context) (*Plan, error) {
 	return plan, p.listChanges(ctx, plan)
 }
 
-func (p *publisher) listChanges(ctx context.Context, plan *Plan) (err error) {
-	compared := &manifest.Manifest{}
-	if active := p.start.GetChannel(p.operator.channel).Active; active != nil {
-		plan.ComparedName, compared = active.Name, p.inventory.Manifests[active.ManifestDigest]
+// listChanges compares the release with each variant of the active one, unless the publisher has a variant of its own.
+func (p *publisher) listChanges(ctx context.Context, plan *Plan) error {
+	for index, active := range record.ListContents(p.start.GetChannel(p.operator.channel).Active) {
+		compared := &manifest.Manifest{}
+		if active != nil {
+			plan.ComparedName, compared = active.Name, p.inventory.Manifests[active.ManifestDigest]
+		}
+		if compared == nil {
+			p.operator.progress.warnf("the changed paths are unknown, since the origin at %s lacks the manifest of release %q", p.connector.address, plan.ComparedName)
+			plan.Changes = chunking.Changes{}
+			return nil
+		}
+		changes, err := p.source.CompareRelease(ctx, p.manifest, compared)
+		if err != nil {
+			return err
+		}
+		if index > 0 {
+			changes = mergeChanges(plan.Changes, changes)
+		}
+		plan.Changes = changes
 	}
-	if compared == nil {
-		p.operator.progress.warnf("the changed paths are unknown, since the origin at %s lacks the manifest of release %q", p.connector.address, plan.ComparedName)
-		return nil
+	return nil
+}
+
+// CheckDeployable returns the error with which DeployStaged would refuse name, as neither staged nor active. It changes nothing.
+func (o *Operator) CheckDeployable(ctx context.Context, name string) error {
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return err
 	}
-	plan.Changes, err = p.source.CompareRelease(ctx, p.manifest, compared)
-	return err
+	newest, err := o.resolveRecord(ctx, head.Newest)
+	if err != nil {
+		return err
+	}
+	if channel := o.readChannel(newest.GetState()); !channel.isTargetName(name) {
+		return channel.deployStaged(name, false)
+	}
+	return nil
 }
 
 // estimateMissingShare returns the share of the new pieces that the slowest rack has yet to receive.

@@ -104,9 +104,11 @@ func (p *publisher) listHistory(base *record.Release) (digests []manifest.Digest
 		}
 	}
 	var sizeBytes int64
-	for index, release := range candidates {
-		if release != nil && !slices.Contains(digests, release.ManifestDigest) && (index < len(required) || sizeBytes+release.ManifestSize <= maxHistoryBytes) {
-			digests, sizeBytes = append(digests, release.ManifestDigest), sizeBytes+release.ManifestSize
+	for index, candidate := range candidates {
+		for _, release := range record.ListContents(candidate) { // Only a publisher with variants has resolved them.
+			if release != nil && !slices.Contains(digests, release.ManifestDigest) && (index < len(required) || sizeBytes+release.ManifestSize <= maxHistoryBytes) {
+				digests, sizeBytes = append(digests, release.ManifestDigest), sizeBytes+release.ManifestSize
+			}
 		}
 	}
 	if len(channel.Recent) == 0 {

@@ -179,7 +179,7 @@ func (p *publisher) fetchOmittedManifests(ctx context.Context, isNeeded func(man
 		for index := range channel.Recent {
 			candidates = append(candidates, &channel.Recent[index])
 		}
-		for _, release := range candidates {
+		for _, release := range record.ListContents(candidates...) {
 			if release != nil && !slices.Contains(history, release.ManifestDigest) && isNeeded(release.ManifestDigest) {
 				isOmitted[release.ManifestDigest] = true
 			}

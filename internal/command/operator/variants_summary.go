@@ -3,6 +3,7 @@ package operator
 import (
 	"slices"
 
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/record"
 )
 
@@ -42,18 +43,10 @@ func (p *publisher) mergePlans(plans []*Plan) *Plan {
 	}
 	merged, contents := *plans[0], []record.Release{}
 	merged.Summary, merged.ExpectedTime, merged.Shortages = Summary{}, 0, []SpaceShortage{}
-	mergePaths := func(a, b []string) []string {
-		if a == nil || b == nil {
-			return nil
-		}
-		return append([]string{}, record.MergeNames(a, b)...)
-	}
 	for index, plan := range plans {
 		merged.addPart(p.variants[index], plan.Summary)
 		merged.ExpectedTime, merged.Shortages, contents = merged.ExpectedTime+plan.ExpectedTime, append(merged.Shortages, plan.Shortages...), append(contents, plan.Release)
-		merged.Changes.AddedPaths = mergePaths(merged.Changes.AddedPaths, plan.Changes.AddedPaths)
-		merged.Changes.ReplacedPaths = mergePaths(merged.Changes.ReplacedPaths, plan.Changes.ReplacedPaths)
-		merged.Changes.RemovedPaths = mergePaths(merged.Changes.RemovedPaths, plan.Changes.RemovedPaths)
+		merged.Changes = mergeChanges(merged.Changes, plan.Changes)
 	}
 	if first := p.variants[0]; merged.UploadBytes > first.inventory.AvailableBytes {
 		merged.Shortages = slices.DeleteFunc(merged.Shortages, func(shortage SpaceShortage) bool { return shortage.Name == first.connector.name })
@@ -62,6 +55,19 @@ func (p *publisher) mergePlans(plans []*Plan) *Plan {
 	merged.Release = merged.Release.WithVariants(contents)
 	merged.Discarded = findDiscarded(p.start.GetChannel(p.operator.channel), &merged.Release)
 	return &merged
+}
+
+// mergeChanges returns the union of each list, which is nil if that of a or b is.
+func mergeChanges(a, b chunking.Changes) chunking.Changes {
+	mergePaths := func(a, b []string) []string {
+		if a == nil || b == nil {
+			return nil
+		}
+		return append([]string{}, record.MergeNames(a, b)...)
+	}
+	return chunking.Changes{
+		AddedPaths: mergePaths(a.AddedPaths, b.AddedPaths), ReplacedPaths: mergePaths(a.ReplacedPaths, b.ReplacedPaths), RemovedPaths: mergePaths(a.RemovedPaths, b.RemovedPaths),
+	}
 }
 
 // findDiscarded returns the staged release of channel if a publication of release replaces it, or nil.
