@@ -144,15 +144,8 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 	}
 	isReported, isSourceShardSet := map[string]bool{}, listSourceShardSets(tables)
 	for index, table := range tables {
-		defect := cmp.Or(inspections[index].defect, findUnwrittenRange(&table, inspections[index].holes))
-		// The weights of an OpenVINO graph have no header, and are empty if it has no constants.
-		isRawWeights := (defect == emptyModelDefect || defect == zeroHeaderDefect) && isPresent[strings.TrimSuffix(table.Path, ".bin")+".xml"]
-		// An earlier Orbax marks its commit only with this file.
-		isCommitted := defect == checkpointDefect && path.Base(table.Path) == orbaxMetadataName && isPresent[path.Join(path.Dir(table.Path), "commit_success.txt")]
-		if defect != "" && !isRawWeights && !isCommitted {
+		if defect := describeFileDefect(&table, inspections[index], isPresent); defect != "" {
 			defects = append(defects, fmt.Sprintf("%q %s", table.Path, defect))
-		} else if table.IsTruncated {
-			defects = append(defects, fmt.Sprintf("%q is a truncated %s file of %d bytes", table.Path, table.Format, table.Size))
 		}
 		shardPaths := inspections[index].shardPaths
 		if isUnusedIndex(shardPaths, isPresent, formatsByDirectory[path.Dir(table.Path)]) {
@@ -185,6 +178,22 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 		defects = append(defects[:maxReportedDefectCount], fmt.Sprintf("and %d more", excess))
 	}
 	return fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(defects, "; "))
+}
+
+// describeFileDefect returns the defect of the file itself, or "" if it has none or a file beside it explains that.
+func describeFileDefect(table *layout.Table, inspected inspection, isPresent map[string]bool) string {
+	defect := cmp.Or(inspected.defect, findUnwrittenRange(table, inspected.holes))
+	// The weights of an OpenVINO graph have no header, and are empty if it has no constants.
+	isRawWeights := (defect == emptyModelDefect || defect == zeroHeaderDefect) && isPresent[strings.TrimSuffix(table.Path, ".bin")+".xml"]
+	// Where Orbax renames no directory, this file marks the commit too.
+	isCommitted := defect == checkpointDefect && path.Base(table.Path) == orbaxMetadataName && isPresent[path.Join(path.Dir(table.Path), "commit_success.txt")]
+	switch {
+	case defect != "" && !isRawWeights && !isCommitted:
+		return defect
+	case table.IsTruncated:
+		return fmt.Sprintf("is a truncated %s file of %d bytes", table.Format, table.Size)
+	}
+	return ""
 }
 
 // listWeightsFormats returns, by directory, the getWeightsFormat of each file that holds a model's weights.
