@@ -54,3 +54,19 @@ func TestEmptiedServersOfAFinishedRolloutNeedNoCommand(t *testing.T) {
 	}
 	w.requireSuccess("v2")
 }
+
+func TestEmptiedCanaryReturnsToTheReleaseOfItsPlan(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 2)
+	canary := w.findServer("r1-0")
+	w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r1-0"}))
+	w.waitUntil("the canary", func() bool { return canary.servedName == "v2" })
+	w.runFor(time.Second)
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Server: "r0-0"}}}, BakeDuration: time.Hour}))
+	delete(w.plans, "v2") // The canary precedes its step.
+	canary.stopProcess()
+	w.runFor(time.Second)
+	canary.restartWithEmptyDisk()
+	w.runFor(time.Minute)
+	require.Equal(t, []string{"v2", "v1"}, []string{canary.machine.LastGood.Name, w.findServer("r1-1").servedName})
+	require.Empty(t, w.listFailedNames("v2"))
+}

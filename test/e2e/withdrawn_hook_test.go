@@ -24,11 +24,12 @@ func TestRestartRepeatsNoHookThatAReplacedRollbackHasWithdrawn(t *testing.T) {
 	}
 	agent.Start()
 	fleet.waitForServer(agent, "downloading", "no reachable")
+	fleet.log.waitForLineCount(t, hookCount+1)
 	for _, holder := range holders {
 		holder.Start()
 	}
 	fleet.requireWaitOutcome("succeeded", "activate", "v3")
-	require.Equal(t, []string{"agent-1 v3"}, fleet.log.readLines()[hookCount:])
+	require.Equal(t, []string{"agent-1 v1", "agent-1 v3"}, fleet.log.readLines()[hookCount:])
 }
 
 func TestPauseWithholdsACrashedHook(t *testing.T) {

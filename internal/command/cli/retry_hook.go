@@ -12,7 +12,7 @@ import (
 )
 
 type retryHookCommand struct {
-	Names []string  `arg:"" help:"Names of servers. Default: every server whose hook has failed." name:"node" optional:"" sep:"none"`
+	Names []string  `arg:"" help:"Names of servers. A cordoned or restored one needs its name. Default: every other server that has failed or is unhealthy." name:"node" optional:"" sep:"none"`
 	Label labelList `env:"RACKSWARM_RETRY_HOOK_LABEL" help:"Select only servers with this label. If repeated, they need all." placeholder:"KEY=VALUE" nonempty:"" scoped:"" sep:"none"`
 
 	rolloutFlags
@@ -28,7 +28,7 @@ func (c *retryHookCommand) Validate() error {
 
 func (c *retryHookCommand) Run(ctx context.Context, environment *environment) error {
 	return c.runRollout(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) (*operator.Rollout, error) {
-		selectedNames, err := operatorClient.SelectServerNames(ctx, c.Names, c.Label.getLabels())
+		selectedNames, err := operatorClient.SelectSubscriberNames(ctx, c.Names, c.Label.getLabels())
 		if err != nil {
 			return nil, err
 		}

@@ -150,6 +150,11 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 		c.selectStaged(position, release.SkipsRehash)
 		c.promoteStaged()
 	case isStaged:
+		if c.getSnapshot != nil && len(c.Canaries) > 0 {
+			if err := c.checkCanariesKnown(c.getSnapshot()); err != nil {
+				return err
+			}
+		}
 		c.stageRelease(release)
 	default:
 		c.next.Action = record.ActionPublish

@@ -30,7 +30,8 @@ func (o *Operator) RetryHooks(ctx context.Context, names []string) (rollout *Rol
 	channel := committed.State.GetChannel(o.channel)
 	var failedCanaries []record.Selector
 	for _, server := range snapshot.DescribeSelectedReleases(o.channel) {
-		if (server.HookState == fleetstatus.HookFailed || server.Phase == fleetstatus.PhaseFailed) && (len(names) == 0 || slices.Contains(names, server.Name)) {
+		isNamed, hasFailed := slices.Contains(names, server.Name), server.HookState == fleetstatus.HookFailed || server.Phase == fleetstatus.PhaseFailed || server.IsUnhealthy()
+		if isNamed && (hasFailed || server.HookState == fleetstatus.HookPending) || len(names) == 0 && hasFailed && !server.IsCordoned {
 			if failedNames = append(failedNames, server.Name); channel.SelectRelease(server.Source.Member) != channel.Active {
 				failedCanaries = append(failedCanaries, record.Selector{Server: server.Name})
 			}

@@ -29,6 +29,7 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	}
 	if cache.snapshot == nil {
 		channel.AddPastRollout(record.PastRollout{Release: *replaced})
+		channel.ExpireUndoneRollback(previous, o.channel)
 		return nil
 	}
 	snapshot := *cache.snapshot
@@ -36,7 +37,8 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	status := snapshot.DescribeRollout(o.channel, replaced)
 	past := status.DescribeReplacement(channel.Active)
 	channel.PastRollouts = snapshot.ResolvePastRollouts(o.channel, channel.PastRollouts) // The servers' evidence ends with their processes.
-	if channel.AddPastRollout(past); hasNewPlan {
+	channel.AddPastRollout(past)
+	if channel.ExpireUndoneRollback(previous, o.channel); hasNewPlan {
 		return channel.selectFallback(&snapshot)
 	}
 	return checkRepetition(status, past, previous.GetChannel(o.channel), channel.Active)

@@ -32,13 +32,25 @@ func TestObservationOutlastsOnlyUnrelatedCommands(t *testing.T) {
 }
 
 func TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt(t *testing.T) {
-	var channel channelEdit
-	channel.ReplacedRollback = &record.Release{Position: record.Position{Sequence: 1}}
-	for index := range uint64(record.MaxPastRolloutCount + 2) {
-		require.NotNil(t, channel.ReplacedRollback)
-		channel.AddPastRollout(record.PastRollout{Release: record.Release{Position: record.Position{Sequence: 1 + index}}, IsGood: true})
+	const rolloutCount = 3 * record.MaxPastRolloutCount
+	// v1 and v2 precede the rollback to v1. The rollout with repeatedIndex, if any, activates v2 again.
+	for repeatedIndex := 3; repeatedIndex <= rolloutCount; repeatedIndex++ {
+		var fleet record.State
+		var channel record.Channel
+		for index := range rolloutCount {
+			release := record.Release{Name: fmt.Sprint("v", index+1), Position: record.Position{Sequence: uint64(index + 1)}}
+			switch index {
+			case 2:
+				release.Name, release.IsRollback, channel.ReplacedRollback = "v1", true, &release
+			case repeatedIndex:
+				release.Name = "v2"
+			}
+			fleet.Names = fleet.Names.Bind("llm", release)
+			channel.AddPastRollout(record.PastRollout{Release: release, IsGood: true})
+			channel.ExpireUndoneRollback(fleet, "llm")
+		}
+		require.Equal(t, repeatedIndex == rolloutCount, channel.ReplacedRollback != nil, repeatedIndex)
 	}
-	require.Nil(t, channel.ReplacedRollback)
 }
 
 func TestStaleSnapshotDoesNotClearCanaries(t *testing.T) {

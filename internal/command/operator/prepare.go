@@ -111,24 +111,28 @@ func (p *publisher) listHistory(base *record.Release) (digests []manifest.Digest
 			}
 		}
 	}
-	if len(channel.Recent) == 0 {
-		digests = append(digests, p.listUnnamedReleases()...)
-	}
-	return digests
+	return append(digests, p.listUnnamedReleases(len(channel.Recent) == 0)...)
 }
 
-// listUnnamedReleases returns manifests that servers of the channel hold although the
-// record names none, as after the replacement of the fleet's authority.
-func (p *publisher) listUnnamedReleases() (digests []manifest.Digest) {
+// listUnnamedReleases returns manifests that servers of the channel run although the record names none, as after the
+// replacement of the fleet's authority. If isFirstRelease is set, those that they only hold follow.
+func (p *publisher) listUnnamedReleases(isFirstRelease bool) (digests []manifest.Digest) {
 	snapshot, err := p.getSnapshot()
 	if err != nil {
 		return nil
 	}
+	var running, held []manifest.Digest
 	for _, server := range snapshot.ListServers(p.operator.channel) {
-		for _, digest := range server.Report.HeldDigests {
-			if len(digests) < record.MaxRecentCount && !slices.Contains(digests, digest) && findManifest(p.start, digest) == nil {
-				digests = append(digests, digest)
-			}
+		if report := server.Report.FindChannel(p.operator.channel); report != nil && report.ActiveRelease == "" {
+			running = append(running, report.ActiveDigest)
+		}
+		if isFirstRelease {
+			held = append(held, server.Report.HeldDigests...)
+		}
+	}
+	for _, digest := range append(running, held...) {
+		if digest != (manifest.Digest{}) && len(digests) < record.MaxRecentCount && !slices.Contains(digests, digest) && findManifest(p.start, digest) == nil {
+			digests = append(digests, digest)
 		}
 	}
 	return digests

@@ -109,18 +109,19 @@ func (r *reservation) withdrawLease(ctx context.Context, cause error) {
 func (r *reservation) commitRelease(ctx context.Context, release record.Release, isStaged bool, plan *record.Plan,
 ) (committed *record.Record, discarded *record.Release, err error) {
 	isLapsed := r.operator.newLapseCheck(ctx)
-	getSnapshot := sync.OnceValue(func() *fleetstatus.Snapshot {
-		ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
-		defer cancel()
-		snapshot, _ := r.operator.trackers.GetSnapshot(ctx) // nil after an error
-		return snapshot
-	})
+	var snapshot *fleetstatus.Snapshot
 	committed, err = r.operator.changeRollout(ctx, func(channel *channelEdit) error {
 		// A command that had nothing to change when it started does not undo one that has committed since.
 		if isStaged && r.operator.readChannel(r.committed.State).isTargetName(release.Name) && !channel.isTargetName(release.Name) {
 			return channel.explainEnd(r.position, release.Name)
 		}
-		discarded, channel.isLapsed, channel.getSnapshot, channel.plan = channel.Staged, isLapsed, getSnapshot, plan
+		discarded, channel.isLapsed, channel.plan = channel.Staged, isLapsed, plan
+		channel.getSnapshot = func() *fleetstatus.Snapshot {
+			if snapshot == nil {
+				snapshot = r.operator.waitForCanaryReports(ctx, channel)
+			}
+			return snapshot
+		}
 		channel.reserved = r.committed.State.GetChannel(r.operator.channel)
 		channel.wasNameUnused = !r.operator.readChannel(r.committed.State).isNameUsed(release.Name)
 		err := channel.commitRelease(r.position, release, isStaged)

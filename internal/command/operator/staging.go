@@ -2,13 +2,18 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/wakeup"
 )
+
+const canaryPollInterval = 200 * time.Millisecond
 
 // stageRelease replaces the staged release, whose canaries keep it.
 func (c *channelEdit) stageRelease(release record.Release) {
@@ -19,6 +24,43 @@ func (c *channelEdit) stageRelease(release record.Release) {
 	c.next.Action, c.Staged, c.Canaries = record.ActionStage, new(release), nil
 	release.IsOnlyStaged = true
 	c.addRecent(release)
+}
+
+// checkCanariesKnown refuses to replace the staged release unless snapshot, which may be nil, shows which canaries
+// run it. A wrong guess would take a canary with a new disk back, or give a discarded release to one that never ran it.
+func (c *channelEdit) checkCanariesKnown(snapshot *fleetstatus.Snapshot) error {
+	if c.Staged == nil || len(c.Canaries) == 0 {
+		return nil
+	}
+	if snapshot == nil {
+		return fmt.Errorf("cannot replace the staged release %q: no tracker has reported the state of its canaries; repeat the command", c.Staged.Name)
+	}
+	state := snapshot.Controller.Channels[c.next.ActionChannel].FindRollout(c.Staged.Position)
+	for _, server := range snapshot.ListServers(c.next.ActionChannel) {
+		if c.SelectRelease(server.Member) == c.Staged && isCanaryUnknown(server, state.GetEntry(server.Name)) && !c.next.IsCordoned(server.Name) && !server.IsEphemeral {
+			return fmt.Errorf("cannot replace the staged release %q: the trackers do not know whether its canary %s runs it; start that server, or run cordon or remove-node",
+				c.Staged.Name, fleetstatus.EscapeText(server.Name))
+		}
+	}
+	return nil
+}
+
+// waitForCanaryReports returns the first snapshot that passes checkCanariesKnown, or else the last one, or nil.
+func (o *Operator) waitForCanaryReports(ctx context.Context, channel *channelEdit) (last *fleetstatus.Snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, rollout.SilenceTimeout)
+	defer cancel()
+	for {
+		if snapshot, err := o.trackers.GetSnapshot(ctx); err == nil {
+			last = snapshot
+		}
+		if channel.checkCanariesKnown(last) == nil || !wakeup.Sleep(ctx, canaryPollInterval) {
+			return last
+		}
+	}
+}
+
+func isCanaryUnknown(canary *fleetstatus.NodeStatus, entry rollout.Entry) bool {
+	return !canary.IsReachable && (entry.Phase == rollout.PhaseUnknown || entry.Phase == 0 && !canary.HasReport)
 }
 
 // resolveCanaries returns a selector for each known canary that runs the staged release, or is about to, so
@@ -39,18 +81,19 @@ func (c *channelEdit) resolveCanaries() (selectors []record.Selector) {
 	return selectors
 }
 
-// mayRunStaged reports whether the canary with entry has switched to the staged release, has a grant for it, or needs none.
+// mayRunStaged reports whether the canary with entry has switched to the staged release, has a grant for it, or holds it and needs none.
 func (c *channelEdit) mayRunStaged(canary *fleetstatus.NodeStatus, entry rollout.Entry) bool {
 	report := cmp.Or(canary.Report.FindChannel(c.next.ActionChannel), &fleetstatus.ChannelReport{}).ToControllerReport()
 	switch {
 	case report.RunningName == c.Staged.Name:
 		return true
-	case report.FailedPosition == c.Staged.Position:
+	case report.FailedPosition == c.Staged.Position, isCanaryUnknown(canary, entry):
 		return false
 	case entry.Phase != 0:
-		return slices.Contains([]rollout.Phase{rollout.PhaseUnknown, rollout.PhaseGranted, rollout.PhaseObserved, rollout.PhaseConfirmed}, entry.Phase)
+		return slices.Contains([]rollout.Phase{rollout.PhaseGranted, rollout.PhaseObserved, rollout.PhaseConfirmed}, entry.Phase)
 	default:
-		return !report.HasHooks() && (canary.IsReachable || !canary.HasReport) && !c.next.IsCordoned(canary.Name) && !c.next.Limits.IsPaused
+		isHeld := slices.Contains(canary.Report.HeldDigests, canary.ResolveVariant(c.Staged).ManifestDigest)
+		return !report.HasHooks() && canary.IsReachable && isHeld && !c.next.IsCordoned(canary.Name) && !c.next.Limits.IsPaused
 	}
 }
 

@@ -24,6 +24,30 @@ func TestFormerCanaryKeepsItsReleaseWithoutItsActivationHistory(t *testing.T) {
 	require.Equal(t, "v1", rollout.ListCandidates(head.State.GetChannel(record.DefaultChannel), canary)[0].Name)
 }
 
+func newCanaryStatus(name string, report fleetstatus.ChannelReport) fleetstatus.NodeStatus {
+	report.Name = record.DefaultChannel
+	return fleetstatus.NodeStatus{Member: topology.Member{Name: name}, IsReachable: true, HasReport: true, Report: fleetstatus.Report{Channels: []fleetstatus.ChannelReport{report}}}
+}
+
+func TestStagingNeedsTheStateOfEveryUncordonedCanary(t *testing.T) {
+	var model fleetModel
+	model.publishRelease(t, "v1", false)
+	model.publishRelease(t, "v2", true)
+	require.NoError(t, model.activateRelease("v2", record.Selector{Server: "canary"}))
+	staged := model.startPublication("v3", true)
+	stageRelease := func(snapshot *fleetstatus.Snapshot, cordonedNames ...string) error {
+		return model.applyChange(func(channel *channelEdit) error {
+			channel.getSnapshot, channel.next.CordonedNames = func() *fleetstatus.Snapshot { return snapshot }, cordonedNames
+			return staged.commitRelease(channel)
+		})
+	}
+	snapshot := &fleetstatus.Snapshot{Nodes: []fleetstatus.NodeStatus{{Member: topology.Member{Name: "canary"}}, {Member: topology.Member{Name: "other"}}}}
+	require.ErrorContains(t, stageRelease(nil), "no tracker has reported")
+	require.ErrorContains(t, stageRelease(snapshot), "whether its canary canary runs it")
+	require.NoError(t, stageRelease(snapshot, "canary"))
+	require.Equal(t, "v1", rollout.ListCandidates(model.getChannel(), topology.Member{Name: "canary"})[0].Name)
+}
+
 func TestNewOrRevertedServerIsNoFormerCanary(t *testing.T) {
 	var model fleetModel
 	model.publishRelease(t, "v1", false)
@@ -31,16 +55,15 @@ func TestNewOrRevertedServerIsNoFormerCanary(t *testing.T) {
 	require.NoError(t, model.activateRelease("v2", record.Selector{Percent: 100}))
 	reverted := fleetstatus.ChannelReport{Name: record.DefaultChannel, ActiveRelease: "v1", FailedPosition: model.getChannel().Staged.Position}
 	snapshot := &fleetstatus.Snapshot{Nodes: []fleetstatus.NodeStatus{
-		{Member: topology.Member{Name: "canary"}},
-		{Member: topology.Member{Name: "halted"}, Report: fleetstatus.Report{Channels: []fleetstatus.ChannelReport{{Name: record.DefaultChannel, ActiveRelease: "v1", MaxReloadPercent: 25}}}},
-		{Member: topology.Member{Name: "reverted"}, Report: fleetstatus.Report{Channels: []fleetstatus.ChannelReport{reverted}}},
+		newCanaryStatus("canary", fleetstatus.ChannelReport{ActiveRelease: "v2"}), newCanaryStatus("downloading", fleetstatus.ChannelReport{ActiveRelease: "v1"}),
+		newCanaryStatus("halted", fleetstatus.ChannelReport{ActiveRelease: "v1", MaxReloadPercent: 25}), newCanaryStatus("reverted", reverted),
 	}}
 	staged := model.startPublication("v3", true)
 	require.NoError(t, model.applyChange(func(channel *channelEdit) error {
 		channel.getSnapshot = func() *fleetstatus.Snapshot { return snapshot }
 		return staged.commitRelease(channel)
 	}))
-	for name, expected := range map[string]string{"canary": "v2", "reverted": "v1", "halted": "v1", "new": "v1"} {
+	for name, expected := range map[string]string{"canary": "v2", "reverted": "v1", "halted": "v1", "downloading": "v1", "new": "v1"} {
 		require.Equal(t, expected, rollout.ListCandidates(model.getChannel(), topology.Member{Name: name})[0].Name, name)
 	}
 }
@@ -52,9 +75,10 @@ func TestServerThatCrashesHaveHaltedIsNoFormerCanary(t *testing.T) {
 	require.NoError(t, model.activateRelease("v2", record.Selector{Percent: 100}))
 	halted := fleetstatus.ChannelReport{Name: record.DefaultChannel, ActiveRelease: "v1", MaxReloadPercent: 25}
 	snapshot := &fleetstatus.Snapshot{Nodes: []fleetstatus.NodeStatus{
-		{Member: topology.Member{Name: "crashed"}},
-		{Member: topology.Member{Name: "halted"}, Report: fleetstatus.Report{Channels: []fleetstatus.ChannelReport{halted}}},
+		{Member: topology.Member{Name: "crashed"}}, newCanaryStatus("halted", halted),
 	}}
+	entries := map[string]rollout.Entry{"crashed": {Phase: rollout.PhaseGranted}}
+	snapshot.Controller.Channels = map[string]rollout.Channel{record.DefaultChannel: {Rollouts: []*rollout.Rollout{{Position: model.getChannel().Staged.Position, Entries: entries}}}}
 	staged := model.startPublication("v3", true)
 	require.NoError(t, model.applyChange(func(channel *channelEdit) error {
 		channel.getSnapshot = func() *fleetstatus.Snapshot { return snapshot }

@@ -21,6 +21,11 @@ type Inputs struct {
 	LostPosition record.Position
 	// VerifiedIDs has the record.Release.GetID of each release that is complete, and has had any reread that is due.
 	VerifiedIDs []manifest.Digest
+	// HeldDigests are the manifest digests of the complete releases, and LinkedDigest is that of the symlink's target, or zero.
+	HeldDigests  []manifest.Digest
+	LinkedDigest manifest.Digest
+	// PossibleHolder is a node that may hold the earlier canary release for which the server waits, or is empty.
+	PossibleHolder string
 }
 
 // Action is what the driver does next.
@@ -77,7 +82,7 @@ func (v *View) findDueAttempt() Attempt {
 	switch {
 	case v.isPermitted(activation):
 		return activation
-	case v.NeedsRevert() && v.isVerified(v.Fallback) && (!v.IsRestored || !v.IsPending(v.Selected)):
+	case v.NeedsRevert() && v.isVerified(v.Fallback) && (!v.IsRestored || !v.isRestoredRevertWithheld()):
 		return Attempt{Purpose: PurposeRevert, Release: v.Fallback, Action: ActionSwitch}
 	case v.IsSymlinkLost() && v.isVerified(v.Current) && v.canRelink():
 		return Attempt{Purpose: PurposeRelink, Release: v.Current, Action: ActionSwitch}
@@ -107,7 +112,7 @@ func (v *View) newActivation() Attempt {
 	isRunning := v.isLoaded() && v.isLatestLoad && v.HookState == fleetstatus.HookSucceeded && v.health != rollout.HealthUnhealthy
 	return v.prependDrain(Attempt{
 		Purpose: PurposeActivate, Release: release, Action: ActionSwitch,
-		NeedsGrant: rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks()), SkipsHooks: isRunning && release.hasNameAndIDOf(v.Current),
+		NeedsGrant: rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks()), SkipsHooks: isRunning && release.isEquivalentTo(v.Current),
 	})
 }
 
@@ -129,7 +134,8 @@ func (v *View) isPermitted(attempt Attempt) bool {
 // isReloadWithheld reports whether the hook of Current must not run again. It could return the service to a
 // withdrawn or replaced release, or crash the host before that has downloaded the fix.
 func (v *View) isReloadWithheld() bool {
-	return v.IsPending(v.Selected) && (v.IsRestored || v.HasHookCrashed) || v.isCrashedHookPaused() || v.isLeavingWithdrawnRelease()
+	return v.HasUnconfirmedCrash || v.isRestoredReloadWithheld() || v.IsPending(v.Selected) && v.HasHookCrashed ||
+		v.isCrashedHookPaused() || v.isLeavingWithdrawnRelease()
 }
 
 func (v *View) isCrashedHookPaused() bool {

@@ -42,7 +42,7 @@ type Machine struct {
 	// isLatestLoad is set once the service is known to have loaded no release after Current. State
 	// does not prove that, since the restore of a block snapshot is not detected.
 	isLatestLoad bool
-	// survivedPositions are those of the last activations whose hooks have succeeded in this process, newest first.
+	// survivedPositions are those of the last activations whose hooks have succeeded since the last crash, newest first.
 	survivedPositions [record.MaxPastRolloutCount + 1]record.Position
 
 	health           rollout.Health
@@ -57,20 +57,24 @@ func Start(config Config, stored State, linkedID manifest.Digest, isRestored boo
 	if m.Attempt.Action == ActionSwitch && m.Attempt.Release.GetID() == linkedID {
 		m.finishSwitch()
 	}
-	switch {
+	copy(m.survivedPositions[:], stored.SurvivedPositions)
+	m.SurvivedPositions = nil
+	switch wasHookRunning := stored.HookState == fleetstatus.HookRunning; {
 	case m.Current == Release{}:
 		m.LastGood = Release{ManifestDigest: cmp.Or(m.LastGood.GetID(), linkedID)} // The service may run it.
 	case isRestored && !m.IsRestored: // A false sign of a restore at every start must not hide a crash loop.
-		m.IsRestored = true
-		m.RequestReload()
-	case !m.HasExitedCleanly:
-		m.applyCrash(stored.HookState == fleetstatus.HookRunning)
+		m.markRestored()
+	case m.HasExitedCleanly, m.HasUnconfirmedCrash:
+	case wasHookRunning && m.Current != m.LastGood && !m.IsRestored && !m.IsBelowFailure():
+		m.HasUnconfirmedCrash = true
+	default:
+		m.applyCrash(wasHookRunning)
 	}
 	if m.HookState == fleetstatus.HookRunning {
 		m.HookState = fleetstatus.HookPending
 	}
 	if !config.HasHooks() && m.HookState != fleetstatus.HookNone {
-		m.HookState, m.Failure, m.IsDrained, m.HasHookCrashed = fleetstatus.HookNone, Failure{}, false, false
+		m.HookState, m.Failure, m.IsDrained, m.HasHookCrashed, m.HasUnconfirmedCrash = fleetstatus.HookNone, Failure{}, false, false, false
 		m.markSucceeded()
 	}
 	m.Attempt, m.HasExitedCleanly = Attempt{}, false
@@ -94,7 +98,14 @@ func (m *Machine) applyCrash(wasHookRunning bool) {
 }
 
 // Stop precedes a clean exit, and follows the FinishAction of any running action.
-func (m *Machine) Stop() { m.Attempt, m.HasExitedCleanly = Attempt{}, m.IsObserved }
+func (m *Machine) Stop() {
+	m.Attempt, m.HasExitedCleanly, m.SurvivedPositions = Attempt{}, m.IsObserved, nil
+	for _, position := range m.survivedPositions {
+		if position != (record.Position{}) {
+			m.SurvivedPositions = append(m.SurvivedPositions, position)
+		}
+	}
+}
 
 // RequestReload makes the hook of a successful activation pending, since the service may not have loaded the bytes of Current.
 func (m *Machine) RequestReload() {
@@ -158,7 +169,7 @@ func (m *Machine) finishSwitch() {
 	if attempt.Release.Position != m.Current.Position { // Another variant belongs to the same rollout.
 		m.Fault = Failure{}
 	}
-	m.PreviousName, m.Current = m.Current.Name, attempt.Release
+	m.PreviousName, m.Current, m.LinkedName = m.Current.Name, attempt.Release, ""
 	m.IsObserved, m.IsConfirmed, m.HasHookCrashed = attempt.NeedsGrant, false, false
 	if m.config.HasHooks() && !attempt.SkipsHooks {
 		attempt.Action = ActionLoad
@@ -169,7 +180,10 @@ func (m *Machine) finishSwitch() {
 	m.updateRetained(m.config.RetainedCount)
 }
 
-func (m *Machine) markSucceeded() { m.LastGood, m.Fallback, m.IsRestored = m.Current, Release{}, false }
+func (m *Machine) markSucceeded() {
+	m.LastGood, m.Fallback, m.IsRestored = m.Current, Release{}, false
+	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
+}
 
 func (m *Machine) failAttempt(cause string) {
 	attempt, failure := m.Attempt, m.newFailure(m.Attempt.Release, cause)

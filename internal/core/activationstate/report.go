@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -27,6 +28,9 @@ func (v *View) GetReport() fleetstatus.ChannelReport {
 		if report.HookState, report.IsConfirmed = v.HookState, v.IsConfirmed; v.IsDrained && v.hasSucceeded() {
 			report.HookState = fleetstatus.HookPending
 		}
+	}
+	if v.Current == (Release{}) && v.linkedID != (manifest.Digest{}) {
+		report.ActiveRelease, report.ActiveDigest = v.LinkedName, cmp.Or(v.inputs.LinkedDigest, v.linkedID)
 	}
 	if v.HasWrongVariant() {
 		report.ActivePosition, report.IsConfirmed = record.Position{}, false
@@ -58,6 +62,13 @@ func (v *View) explainState() string {
 		return "activation hook is running"
 	case v.healthCause != "":
 		return v.healthCause
+	case v.HasUnconfirmedCrash:
+		return "the agent restarted during the hook; it waits for the trackers' leader, which knows whether that hook has succeeded"
+	case v.explainUnprovenDisk() != "":
+		return v.explainUnprovenDisk()
+	case v.inputs.PossibleHolder != "" && v.Assigned != nil && v.Assigned.Position != newRelease(v.Channel.SelectRelease(v.config.Self)).Position &&
+		!slices.Contains(v.inputs.HeldDigests, v.Assigned.ManifestDigest):
+		return fmt.Sprintf("waiting for its canary release %q, which node %s may hold; if that node is gone, run remove-node", v.Assigned.Name, v.inputs.PossibleHolder)
 	case v.isCrashedHookPaused(), v.Assigned == nil && v.HasWrongVariant() && v.inputs.Fleet.Limits.IsPaused,
 		v.Assigned == nil && v.IsPending(v.Selected) && v.inputs.Fleet.Limits.IsReleasePaused(v.Selected):
 		return ReasonPaused
@@ -74,6 +85,9 @@ func (v *View) explainFailure() string {
 	switch {
 	case v.NeedsRevert():
 		text += fmt.Sprintf("; the revert waits for release %q, which a reachable node must hold", v.Fallback.Name)
+	case v.config.RevertsOnFailure && v.IsRestored && v.Fallback == Release{} && v.Failure.Action == ActionNone &&
+		v.LastGood.Position.Compare(v.inputs.Assignment.UnobservedPosition) < 0 && !v.hasOperatorConsent():
+		text += "; neither the restored disk nor the trackers show its last good release, so the revert waits for retry-hook " + v.config.Self.Name
 	case v.IsBelowFailure() && v.Failure.Action == ActionNone:
 		text += fmt.Sprintf("; reverted to release %q (hook %s)", v.Current.Name, v.HookState)
 	}

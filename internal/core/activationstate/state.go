@@ -39,6 +39,11 @@ func newRelease(release *record.Release) Release {
 // GetID returns the result of record.Release.GetID.
 func (r Release) GetID() manifest.Digest { return cmp.Or(r.DraftDigest, r.ManifestDigest) }
 
+// isEquivalentTo reports whether a hook would receive the same values for both releases.
+func (r Release) isEquivalentTo(other Release) bool {
+	return r.hasNameAndIDOf(other) && r.Variant == other.Variant
+}
+
 func (r Release) hasNameAndIDOf(other Release) bool {
 	return r.Name == other.Name && r.GetID() == other.GetID()
 }
@@ -140,6 +145,16 @@ type State struct {
 	IsRetryAfterRepair bool `json:"is_retry_after_repair,omitzero"`
 	// IsRestored is set from the restore of a backup until an activation succeeds. The service may run any release meanwhile.
 	IsRestored bool `json:"is_restored,omitzero"`
+	// HasUnconfirmedCrash is set from a start during the first hook of Current until the controller answers. The disk may be a snapshot.
+	HasUnconfirmedCrash bool `json:"has_unconfirmed_crash,omitzero"`
+	// RejoinPosition is that of the first confirmed record of a new or restored disk, and UnprovenPosition the highest
+	// release up to that which the service may have loaded. Both are zero once an activation has succeeded.
+	RejoinPosition   record.Position `json:"rejoin_position,omitzero"`
+	UnprovenPosition record.Position `json:"unproven_position,omitzero"`
+	// LinkedName is set without Current, once a record has named the release of the symlink.
+	LinkedName string `json:"linked_name,omitempty"`
+	// SurvivedPositions carries Machine.survivedPositions from Machine.Stop to Start. It is immutable.
+	SurvivedPositions []record.Position `json:"survived_positions,omitempty"`
 }
 
 // IsBelowFailure reports whether the server has reverted from the release of Failure, or has not switched to it.

@@ -60,7 +60,7 @@ func TestUnrelatedLabelRepeatsNoHook(t *testing.T) {
 	require.Empty(t, s.runActions())
 }
 
-func TestRelabeledCanaryNeitherGoesBackNorReloads(t *testing.T) {
+func TestRelabeledCanaryTakesItsVariantOfTheStagedRelease(t *testing.T) {
 	s := newVariantServer("gpu=h100")
 	s.stageOnSelf("v3")
 	s.addVariants(s.channel.Staged)
@@ -68,8 +68,23 @@ func TestRelabeledCanaryNeitherGoesBackNorReloads(t *testing.T) {
 	s.runActions()
 	s.restartWithLabels("gpu=a100")
 	s.RequestReload()
-	require.Empty(t, s.runActions())
+	s.inputs.Assignment.BlockedPositions = []record.Position{s.channel.Staged.Position}
+	require.Empty(t, s.runActions(), "it neither goes back nor reloads")
 	require.Contains(t, s.getReport().Reason, `variant "gpu=h100" of release "v3"`)
+	s.inputs.Assignment.BlockedPositions = nil
+	require.Equal(t, []string{"switch v3", "load v3"}, s.runActions())
+	require.Equal(t, record.DefaultVariant, s.Current.Variant)
+}
+
+func TestOtherVariantWithEqualFilesRunsTheHook(t *testing.T) {
+	s := newTestServer(Config{})
+	s.restartWithLabels("gpu=h100")
+	release := s.publishRelease("v2")
+	contents := []record.Release{{Variant: "gpu=h100", ManifestDigest: release.ManifestDigest}, {Variant: "gpu=a100", ManifestDigest: release.ManifestDigest}}
+	*release = *new(release.WithVariants(contents)).ResolveVariant("gpu=h100")
+	s.runActions()
+	s.restartWithLabels("gpu=a100")
+	require.Equal(t, []string{"switch v2", "load v2"}, s.runActions())
 }
 
 func TestRevertSkipsTheVariantOfEarlierLabels(t *testing.T) {

@@ -1,6 +1,7 @@
 package activationstate
 
 import (
+	"cmp"
 	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -22,6 +23,8 @@ type View struct {
 	inputs Inputs
 	// linked is the release of Channel that the symlink names instead of Current, or zero.
 	linked Release
+	// isEarlierReleaseWithheld is set if only mayHavePassed keeps Assigned nil.
+	isEarlierReleaseWithheld bool
 }
 
 // Evaluate returns the view of inputs. It does not modify m.
@@ -36,33 +39,64 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 	if len(candidates) > 0 {
 		v.Selected = candidates[0]
 	}
-	v.applyCommands()
+	if v.confirmCrash(); !v.HasUnconfirmedCrash { // The crash precedes those commands.
+		v.applyCommands()
+	}
+	v.updateUnprovenPosition(candidates)
 	v.applyConfirmation()
 	if inputs.IsCaughtUp {
 		v.isLatestLoad = v.isLatestLoad || v.Selected != nil && v.Selected.Position == v.Current.Position
 	}
 	v.dropObsoleteFailure(candidates)
 	v.replaceFailedFallback()
-	for _, release := range append(candidates, v.listPastReleases()...) {
-		if release.GetID() == v.linkedID && v.linkedID != v.Current.GetID() && release.Position.Compare(v.linked.Position) > 0 {
-			v.linked = newRelease(release)
-		}
-	}
-
-	assignment := rollout.Assignment{BlockedPositions: append(slices.Clip(inputs.Assignment.BlockedPositions), inputs.LostPosition)}
-	report := rollout.Report{RunningName: v.Current.Name, RunningPosition: v.Current.Position, FailedPosition: v.Failure.ReleasePosition}
+	v.resolveSymlink(candidates)
 	if v.isWrongVariant(v.Fallback) {
 		v.Fallback = Release{}
 	}
-	minPosition := getMaxPosition(v.Current.Position, v.linked.Position)
+	v.assignRelease(fleet, candidates)
+	return v
+}
+
+// assignRelease sets Assigned.
+func (v *View) assignRelease(fleet record.State, candidates []*record.Release) {
+	assignment := rollout.Assignment{BlockedPositions: append(slices.Clip(v.inputs.Assignment.BlockedPositions), v.inputs.LostPosition)}
+	report := rollout.Report{RunningName: cmp.Or(v.Current.Name, v.LinkedName), RunningPosition: v.Current.Position, FailedPosition: v.Failure.ReleasePosition}
 	if v.HasWrongVariant() {
 		report.RunningPosition = record.Position{}
 	}
-	// A symlink that is newer than the State shows an activation, which no earlier release may follow.
-	if assigned := rollout.SelectRelease(fleet, name, self, report, assignment); assigned != nil && assigned.Position.Compare(minPosition) >= 0 && !v.isVariantChangeDelayed(assigned) {
+	if own := rollout.FindRunningCanary(v.Channel, v.config.Self, report); own != nil && own.Position != v.Current.Position {
+		assignment.BlockedPositions = append(assignment.BlockedPositions, own.Position) // The server has not run it as a canary.
+	}
+	selectRelease := func() *record.Release {
+		// A symlink that is newer than the State shows an activation, which no earlier release may follow.
+		release := rollout.SelectRelease(fleet, v.config.Channel, v.config.Self, report, assignment)
+		if release == nil || release.Position.Compare(getMaxPosition(v.Current.Position, v.linked.Position)) < 0 || v.isVariantChangeDelayed(release) {
+			return nil
+		}
+		return release
+	}
+	switch assigned := selectRelease(); {
+	case assigned == nil:
+	case v.mayHavePassed(assigned.Position):
+		v.isEarlierReleaseWithheld = true
+	default:
 		v.Assigned = assigned
 	}
-	return v
+	isHeld := func(release *record.Release) bool {
+		return slices.Contains(v.inputs.HeldDigests, release.ManifestDigest)
+	}
+	if v.Assigned == nil || v.Assigned.IsRollback || isHeld(v.Assigned) || !v.isWithdrawn(v.Current, v.Assigned.Position) {
+		return
+	}
+	// The server does not keep a withdrawn release during the download of the next one.
+	for _, release := range candidates {
+		if !release.IsRollback {
+			assignment.BlockedPositions = append(assignment.BlockedPositions, release.Position)
+		}
+	}
+	if missed := selectRelease(); missed != nil && v.Current != (Release{}) && missed.Name != v.Current.Name && isHeld(missed) && !v.mayHavePassed(missed.Position) {
+		v.Assigned = missed
+	}
 }
 
 // IsPending reports whether release, which may be nil, follows Current and any failed activation.
@@ -83,6 +117,10 @@ func (v *View) FindFallback() *record.Release {
 // applyCommands applies the record's clear-halt and retry-hook. A retry waits for the end of Attempt.
 func (v *View) applyCommands() {
 	retryPosition := v.Channel.FindHookRetry(v.config.Self)
+	if v.inputs.Fleet.IsCordoned(v.config.Self.Name) {
+		retryPosition = v.Channel.FindNamedHookRetry(v.config.Self.Name)
+	}
+	v.dropForeignCommands()
 	isRetried := func(failure Failure) bool {
 		return failure != Failure{} && retryPosition.Compare(failure.RecordPosition) > 0 && v.Attempt == Attempt{}
 	}
@@ -100,6 +138,15 @@ func (v *View) applyCommands() {
 		v.Fault = Failure{}
 	}
 	v.CommandPosition = getMaxPosition(v.CommandPosition, v.Channel.HookRetryPosition, v.Channel.HaltClearedPosition)
+}
+
+// dropForeignCommands forgets a retry-hook or clear-halt of another fleet, which no command of this one would follow.
+func (v *View) dropForeignCommands() {
+	if !v.inputs.IsCaughtUp || v.CommandPosition.Compare(v.inputs.Fleet.Position) <= 0 {
+		return
+	}
+	v.CommandPosition = record.Position{}
+	v.Failure.RecordPosition, v.Fault.RecordPosition = v.Failure.ReleasePosition, v.Fault.ReleasePosition
 }
 
 func (v *View) applyConfirmation() {
@@ -157,15 +204,23 @@ func (v *View) selectFallback(target Release) Release {
 	if own.hasNameAndIDOf(target) {
 		return Release{}
 	}
+	var kept Release // The rollback that has withdrawn it has failed here.
+	if own == v.Current && v.IsBelowFailure() && isUsable(own) {
+		kept = own
+	}
 	if !isUsable(own) || v.isWithdrawn(own, target.Position) {
 		own = Release{}
 	} else if !v.IsRestored {
 		return own
 	}
 	for _, release := range []Release{newRelease(v.Channel.Active), newRelease(rollout.GetFallback(v.Channel))} {
-		if isUsable(release) && release.Position.Compare(own.Position) > 0 && !slices.Contains(v.inputs.Assignment.BlockedPositions, release.Position) {
+		switch {
+		case !isUsable(release), release.Position.Compare(own.Position) <= 0, slices.Contains(v.inputs.Assignment.BlockedPositions, release.Position):
+		case own != Release{} && v.isUnobserved(release.Position):
+			return Release{} // It may have failed here, or else own is older than the server's last good release.
+		default:
 			return release
 		}
 	}
-	return own
+	return cmp.Or(own, kept)
 }

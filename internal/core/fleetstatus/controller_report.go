@@ -1,11 +1,18 @@
 package fleetstatus
 
-import "rackswarm/internal/core/rollout"
+import (
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/manifest"
+)
 
 // ToControllerReport returns the part of the report that the rollout controller uses.
 func (c *ChannelReport) ToControllerReport() rollout.Report {
+	runningName := c.ActiveRelease
+	if runningName == "" && c.ActiveDigest != (manifest.Digest{}) {
+		runningName = c.ActiveDigest.String() // The server serves a release that no record of this fleet names.
+	}
 	return rollout.Report{
-		RunningName: c.ActiveRelease, RunningPosition: c.ActivePosition,
+		RunningName: runningName, RunningPosition: c.ActivePosition,
 		IsLoaded: c.ActiveRelease != "" && (c.HookState == HookNone || c.HookState == HookSucceeded),
 		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsRetryAfterRepair: c.IsRetryAfterRepair,
 		FailedPosition: c.FailedPosition, FailedName: c.FailedRelease, FailureCause: c.Reason, FailureRecordPosition: c.FailureRecordPosition,

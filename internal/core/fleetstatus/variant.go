@@ -109,10 +109,14 @@ func (n *Node) cannotDownload(release *record.Release) bool {
 	return content.IsUnresolved() || n.local.findReplica(content).State == StateFailed
 }
 
+// UnprovenDiskPrefix starts the ChannelReport.Reason of a server that waits because its service may have loaded a later release.
+const UnprovenDiskPrefix = "the disk is new or restored"
+
 // addWrongVariantReason keeps other reasons from hiding that of a server whose labels do not select its
-// current variant. Only such a server reports a release without a position.
+// current variant, or whose disk lacks its history. Only such a server reports a release without a position.
 func (n *Node) addWrongVariantReason() {
-	if n.ActiveRelease != "" && n.ActivePosition == (record.Position{}) && !strings.Contains(n.Reason, n.local.Reason) {
+	isUnproven := strings.HasPrefix(n.local.Reason, UnprovenDiskPrefix)
+	if (isUnproven || n.ActiveRelease != "" && n.ActivePosition == (record.Position{})) && !strings.Contains(n.Reason, n.local.Reason) {
 		n.Reason = joinReasons(n.Reason, n.local.Reason)
 	}
 }

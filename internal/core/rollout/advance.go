@@ -89,6 +89,7 @@ func (p *pass) advanceChannel() {
 		p.addRollout(active.Position, active.Name).LacksHistory = true
 	}
 	p.restoreSuccess()
+	p.addHooklessCanaries()
 	p.applyClearHalt()
 	for _, rollout := range p.Rollouts {
 		p.applyReports(rollout)

@@ -19,12 +19,17 @@ type Assignment struct {
 	ConfirmedPosition record.Position
 	// RollbackPosition is the argument of record.State.ApplyPlanRollback.
 	RollbackPosition record.Position
+	// LoadedPosition is the highest at which the controller has seen an activation of the server succeed.
+	LoadedPosition record.Position
+	// UnobservedPosition is the highest whose activations the trackers may have lost with their disks.
+	UnobservedPosition record.Position
 }
 
 // Equal reports whether all fields are equal.
 func (a Assignment) Equal(other Assignment) bool {
 	return slices.Equal(a.BlockedPositions, other.BlockedPositions) && a.GrantedPosition == other.GrantedPosition &&
-		a.ConfirmedPosition == other.ConfirmedPosition && a.RollbackPosition == other.RollbackPosition
+		a.ConfirmedPosition == other.ConfirmedPosition && a.RollbackPosition == other.RollbackPosition &&
+		a.LoadedPosition == other.LoadedPosition && a.UnobservedPosition == other.UnobservedPosition
 }
 
 // WithoutGrant returns what remains of a while the server cannot reach the controller.
@@ -62,6 +67,45 @@ func ListCandidates(channel record.Channel, member topology.Member) []*record.Re
 	return slices.CompactFunc(candidates, func(a, b *record.Release) bool { return a.Position == b.Position })
 }
 
+// FindRunningCanary returns the staged or earlier canary release that a server with a wrong variant runs, although
+// its present labels make it no canary of that, or nil.
+func FindRunningCanary(channel record.Channel, member topology.Member, report Report) *record.Release {
+	if !report.hasWrongVariant() {
+		return nil
+	}
+	for _, release := range listReleases(channel) {
+		if release.Name == report.RunningName && (channel.Active == nil || release.Position.Compare(channel.Active.Position) > 0) &&
+			!slices.Contains(ListCandidates(channel, member), release) {
+			return release
+		}
+	}
+	return nil
+}
+
+// listServerCandidates is ListCandidates with the result of FindRunningCanary.
+func listServerCandidates(channel record.Channel, member topology.Member, report Report) []*record.Release {
+	candidates := ListCandidates(channel, member)
+	if running := FindRunningCanary(channel, member, report); running != nil {
+		candidates = append(candidates, running)
+		slices.SortStableFunc(candidates, func(a, b *record.Release) int { return b.Position.Compare(a.Position) })
+	}
+	return candidates
+}
+
+// listDeclinedPositions returns the candidates that the server has passed over for the one that it awaits, for a reason that only it knows:
+// no node holds an earlier canary release, it has not run one as a canary, or it follows a missed rollback during a download.
+func listDeclinedPositions(channel record.Channel, member topology.Member, report Report) (positions []record.Position) {
+	awaited := findRelease(channel, report.AwaitedPosition)
+	isMissedRollback := awaited != nil && awaited.IsRollback && awaited.Position.Compare(report.RunningPosition) > 0
+	for _, release := range listServerCandidates(channel, member, report) {
+		isOptional := release == channel.FindEarlierCanary(member) || release == FindRunningCanary(channel, member, report) || isMissedRollback && !release.IsRollback
+		if isOptional && report.AwaitedPosition != (record.Position{}) && release.Position.Compare(report.AwaitedPosition) > 0 {
+			positions = append(positions, release.Position)
+		}
+	}
+	return positions
+}
+
 // listFallbacks returns GetFallback, which may be nil, and the earlier rollbacks, which bind a paused or cordoned server that has missed them.
 func listFallbacks(channel record.Channel) []*record.Release {
 	releases := []*record.Release{GetFallback(channel), channel.ReplacedRollback}
@@ -78,13 +122,14 @@ func listFallbacks(channel record.Channel) []*record.Release {
 func SelectRelease(fleet record.State, channelName string, member topology.Member, report Report, assignment Assignment) *record.Release {
 	channel := fleet.GetChannel(channelName)
 	lowest := cmp.Or(GetFallback(channel), channel.Active, &record.Release{})
-	for _, release := range ListCandidates(channel, member) {
+	for _, release := range listServerCandidates(channel, member, report) {
 		// A rollback below the fallback concerns only a server whose release it has withdrawn.
 		isEarlier := release.Position.Compare(lowest.Position) < 0
 		switch {
 		case release.Position.Compare(report.RunningPosition) <= 0, release.Position.Compare(report.FailedPosition) <= 0:
 			return nil
 		case fleet.Limits.IsReleasePaused(release), slices.Contains(assignment.BlockedPositions, release.Position):
+		case report.RunningName == "" && fleet.Limits.IsPaused && release != channel.Active: // That rollback has withdrawn nothing from the server.
 		case isEarlier && (report.RunningName == "" || report.RunningName == release.Name):
 		case !fleet.IsBlockedByCordon(member.Name, channelName, report.RunningName, release), channel.IsCanaryRecall(report.RunningPosition, release):
 			return release
@@ -105,6 +150,7 @@ func (s State) Assign(fleet record.State, channelName string, member topology.Me
 			assignment.GrantedPosition = rollout.Position
 		}
 	}
+	assignment.LoadedPosition, assignment.UnobservedPosition = controlled.findLoadedPosition(member.Name), controlled.findUnobservedPosition()
 	running := controlled.FindRollout(report.RunningPosition)
 	hasEnded := running != nil && running.Result == ResultSucceeded ||
 		findRelease(channel, report.RunningPosition) == nil && report.RunningPosition.Compare(s.RecordPosition) < 0 &&
@@ -118,7 +164,7 @@ func (s State) Assign(fleet record.State, channelName string, member topology.Me
 }
 
 func (c Channel) listBlockedPositions(channel record.Channel, member topology.Member, report Report) (positions []record.Position) {
-	for _, release := range ListCandidates(channel, member) {
+	for _, release := range listServerCandidates(channel, member, report) {
 		// The disk of a restored server does not show that its service has passed a fallback.
 		isPassed := channel.Active != nil && release.Position.Compare(channel.Active.Position) < 0 && report.RunningName != "" &&
 			release.Position.Compare(report.RunningPosition) > 0 && c.hasLoadedAfter(member.Name, release.Position)
@@ -163,7 +209,7 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 		return BlockFailure
 	case report.RunningPosition == release.Position, rollout.Result == ResultSucceeded && report.RunningName == "":
 		return BlockNone
-	case isInLaterStep:
+	case isInLaterStep && !c.hasLostRelease(member.Name, report, release):
 		return BlockStep
 	case rollout.GetHalt(member.Location) != HaltNone && (plan != nil || report.MaxFailureCount > 0):
 		return BlockHalt

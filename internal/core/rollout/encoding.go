@@ -143,6 +143,7 @@ func EncodeAssignment(channelName string, assignment Assignment) *trackerpb.Assi
 	encoded := &trackerpb.Assignment{
 		Channel: channelName, GrantedPosition: record.EncodeOptionalPosition(assignment.GrantedPosition),
 		ConfirmedPosition: record.EncodeOptionalPosition(assignment.ConfirmedPosition), RollbackPosition: record.EncodeOptionalPosition(assignment.RollbackPosition),
+		LoadedPosition: record.EncodeOptionalPosition(assignment.LoadedPosition), UnobservedPosition: record.EncodeOptionalPosition(assignment.UnobservedPosition),
 	}
 	for _, position := range assignment.BlockedPositions {
 		encoded.BlockedPositions = append(encoded.BlockedPositions, record.EncodeOptionalPosition(position))
@@ -157,6 +158,7 @@ func DecodeAssignments(encoded *trackerpb.Assignments) map[string]Assignment {
 		assignment := Assignment{
 			GrantedPosition:   record.DecodePosition(message.GetGrantedPosition()),
 			ConfirmedPosition: record.DecodePosition(message.GetConfirmedPosition()), RollbackPosition: record.DecodePosition(message.GetRollbackPosition()),
+			LoadedPosition: record.DecodePosition(message.GetLoadedPosition()), UnobservedPosition: record.DecodePosition(message.GetUnobservedPosition()),
 		}
 		for _, position := range message.GetBlockedPositions() {
 			assignment.BlockedPositions = append(assignment.BlockedPositions, record.DecodePosition(position))

@@ -20,11 +20,8 @@ const (
 const priorityTimeout = 3 * time.Second
 
 func (p *pass) selectRelease(server *Server) *record.Release {
-	assignment := Assignment{BlockedPositions: p.listBlockedPositions(p.channel, server.Member, server.Report)}
-	if canary := p.channel.FindEarlierCanary(server.Member); canary != nil && server.Report.AwaitedPosition != (record.Position{}) &&
-		server.Report.AwaitedPosition.Compare(canary.Position) < 0 {
-		assignment.BlockedPositions = append(assignment.BlockedPositions, canary.Position) // The server has found that no node holds it.
-	}
+	blocked := p.listBlockedPositions(p.channel, server.Member, server.Report)
+	assignment := Assignment{BlockedPositions: append(blocked, listDeclinedPositions(p.channel, server.Member, server.Report)...)}
 	return SelectRelease(p.fleet, p.name, server.Member, server.Report, assignment)
 }
 
@@ -123,6 +120,9 @@ func (p *pass) occupiesSlot(rollout *Rollout, server *Server) bool {
 	}
 	if server.Report.PredatesController && (server.IsReachable || server.Report.IsHookRunning && !server.isAbsent()) {
 		return server.Report.IsHookRunning
+	}
+	if p.mayClaimSlotUnseen(rollout, server) {
+		return true
 	}
 	if !server.IsReachable {
 		entry := p.getEffectiveEntry(rollout, server.Name)

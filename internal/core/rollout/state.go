@@ -207,13 +207,7 @@ func (c Channel) hasGrantedEntry(nodeName string) bool {
 
 // hasLoadedAfter reports whether the server called nodeName has successfully activated a release above position.
 func (c Channel) hasLoadedAfter(nodeName string, position record.Position) bool {
-	return slices.ContainsFunc(c.Rollouts, func(rollout *Rollout) bool {
-		if rollout.Position.Compare(position) <= 0 {
-			return false
-		}
-		phase := rollout.Entries[nodeName].Phase
-		return phase == PhaseObserved || phase == PhaseConfirmed
-	})
+	return c.findLoadedPosition(nodeName).Compare(position) > 0
 }
 
 func (c Channel) findIndex(position record.Position) (index int, isFound bool) {

@@ -67,3 +67,12 @@ func TestCrashInAnUngrantedHookIsAFailureUntilItSucceeds(t *testing.T) {
 	old.Report.IsHookRunning, old.Report.IsLoaded = false, true
 	require.Zero(t, countFailures())
 }
+
+func TestUnreachableOldAgentOccupiesASlotUntilItIsCordoned(t *testing.T) {
+	rack, old := newMixedRack()
+	old.Report = rack.servers[1].Report
+	old.Report.PredatesController, old.Report.AwaitedPosition, old.IsReachable, old.SilentTime = true, record.Position{}, false, LossTimeout
+	require.Empty(t, rack.listGrantedIndexes())
+	rack.fleet.CordonedNames = []string{old.Name}
+	require.Equal(t, []int{1}, rack.listGrantedIndexes())
+}

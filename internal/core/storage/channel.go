@@ -67,3 +67,11 @@ func readActiveDigest(dataDirectory, channel string) (manifest.Digest, bool) {
 	}
 	return parseDigest(filepath.Base(target))
 }
+
+// GetManifestDigest returns the manifest digest of the open release with id, or zero.
+func (s *Store) GetManifestDigest(id manifest.Digest) manifest.Digest {
+	if r := s.getOpenRelease(id); r != nil {
+		return r.getManifestDigest()
+	}
+	return manifest.Digest{}
+}

@@ -18,3 +18,16 @@ func (c Channel) FindHookRetry(member topology.Member) Position {
 	}
 	return Position{}
 }
+
+// FindNamedHookRetry returns the position of the last retry-hook that names the server called nodeName, or zero.
+func (c Channel) FindNamedHookRetry(nodeName string) Position {
+	if slices.Contains(c.HookRetrySelectors, Selector{Server: nodeName}) {
+		return c.HookRetryPosition
+	}
+	for _, retry := range slices.Backward(c.EarlierHookRetries) {
+		if retry.Server == nodeName {
+			return retry.Position
+		}
+	}
+	return Position{}
+}

@@ -31,10 +31,24 @@ func (c *Channel) AddPastRollout(past PastRollout) {
 		if slices.IndexFunc(c.PastRollouts, func(other PastRollout) bool { return other.IsGood }) == last {
 			last--
 		}
-		if rollback := c.ReplacedRollback; rollback != nil && rollback.Position.Compare(c.PastRollouts[last].Release.Position) < 0 {
-			c.ReplacedRollback = nil // No server could tell any more whether the dropped rollout has undone it.
-		}
 		c.PastRollouts = slices.Delete(c.PastRollouts, last, last+1)
+	}
+}
+
+// ExpireUndoneRollback follows AddPastRollout for the channel called channelName in fleet. It drops ReplacedRollback once PastRollouts is
+// full, if a later rollout has repeated an earlier release. No server could tell any more whether that has undone it, once it is dropped.
+func (c *Channel) ExpireUndoneRollback(fleet State, channelName string) {
+	if c.ReplacedRollback == nil || len(c.PastRollouts) < MaxPastRolloutCount {
+		return
+	}
+	for index, past := range c.PastRollouts {
+		isRepeated := func(earlier PastRollout) bool {
+			return !fleet.IsPublishedAfter(channelName, past.Release.Name, earlier.Release.Name)
+		}
+		if past.Release.Position.Compare(c.ReplacedRollback.Position) > 0 && slices.ContainsFunc(c.PastRollouts[index+1:], isRepeated) {
+			c.ReplacedRollback = nil
+			return
+		}
 	}
 }
 

@@ -26,14 +26,16 @@ const (
 
 // Assignment is the controller's decision for one server in one channel. Each position is that of a release.
 type Assignment struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Channel           string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	BlockedPositions  []*recordpb.Position   `protobuf:"bytes,2,rep,name=blocked_positions,json=blockedPositions,proto3" json:"blocked_positions,omitempty"`
-	GrantedPosition   *recordpb.Position     `protobuf:"bytes,3,opt,name=granted_position,json=grantedPosition,proto3" json:"granted_position,omitempty"`
-	ConfirmedPosition *recordpb.Position     `protobuf:"bytes,4,opt,name=confirmed_position,json=confirmedPosition,proto3" json:"confirmed_position,omitempty"`
-	RollbackPosition  *recordpb.Position     `protobuf:"bytes,5,opt,name=rollback_position,json=rollbackPosition,proto3" json:"rollback_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Channel            string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	BlockedPositions   []*recordpb.Position   `protobuf:"bytes,2,rep,name=blocked_positions,json=blockedPositions,proto3" json:"blocked_positions,omitempty"`
+	GrantedPosition    *recordpb.Position     `protobuf:"bytes,3,opt,name=granted_position,json=grantedPosition,proto3" json:"granted_position,omitempty"`
+	ConfirmedPosition  *recordpb.Position     `protobuf:"bytes,4,opt,name=confirmed_position,json=confirmedPosition,proto3" json:"confirmed_position,omitempty"`
+	RollbackPosition   *recordpb.Position     `protobuf:"bytes,5,opt,name=rollback_position,json=rollbackPosition,proto3" json:"rollback_position,omitempty"`
+	LoadedPosition     *recordpb.Position     `protobuf:"bytes,6,opt,name=loaded_position,json=loadedPosition,proto3" json:"loaded_position,omitempty"`
+	UnobservedPosition *recordpb.Position     `protobuf:"bytes,7,opt,name=unobserved_position,json=unobservedPosition,proto3" json:"unobserved_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -97,6 +99,20 @@ func (x *Assignment) GetConfirmedPosition() *recordpb.Position {
 func (x *Assignment) GetRollbackPosition() *recordpb.Position {
 	if x != nil {
 		return x.RollbackPosition
+	}
+	return nil
+}
+
+func (x *Assignment) GetLoadedPosition() *recordpb.Position {
+	if x != nil {
+		return x.LoadedPosition
+	}
+	return nil
+}
+
+func (x *Assignment) GetUnobservedPosition() *recordpb.Position {
+	if x != nil {
+		return x.UnobservedPosition
 	}
 	return nil
 }
@@ -915,14 +931,16 @@ var File_internal_format_trackerpb_rollout_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/rollout.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xd6\x02\n" +
+	"'internal/format/trackerpb/rollout.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xee\x03\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12J\n" +
 	"\x11blocked_positions\x18\x02 \x03(\v2\x1d.rackswarm.record.v1.PositionR\x10blockedPositions\x12H\n" +
 	"\x10granted_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0fgrantedPosition\x12L\n" +
 	"\x12confirmed_position\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11confirmedPosition\x12J\n" +
-	"\x11rollback_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10rollbackPosition\"\x86\x01\n" +
+	"\x11rollback_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10rollbackPosition\x12F\n" +
+	"\x0floaded_position\x18\x06 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eloadedPosition\x12N\n" +
+	"\x13unobserved_position\x18\a \x01(\v2\x1d.rackswarm.record.v1.PositionR\x12unobservedPosition\"\x86\x01\n" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
@@ -1027,25 +1045,27 @@ var file_internal_format_trackerpb_rollout_proto_depIdxs = []int32{
 	11, // 1: rackswarm.tracker.v1.Assignment.granted_position:type_name -> rackswarm.record.v1.Position
 	11, // 2: rackswarm.tracker.v1.Assignment.confirmed_position:type_name -> rackswarm.record.v1.Position
 	11, // 3: rackswarm.tracker.v1.Assignment.rollback_position:type_name -> rackswarm.record.v1.Position
-	0,  // 4: rackswarm.tracker.v1.Assignments.assignments:type_name -> rackswarm.tracker.v1.Assignment
-	11, // 5: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
-	11, // 6: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
-	3,  // 7: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
-	2,  // 8: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
-	11, // 9: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	11, // 10: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	11, // 11: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
-	4,  // 12: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
-	11, // 13: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
-	5,  // 14: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
-	6,  // 15: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
-	6,  // 16: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	6,  // 17: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 4: rackswarm.tracker.v1.Assignment.loaded_position:type_name -> rackswarm.record.v1.Position
+	11, // 5: rackswarm.tracker.v1.Assignment.unobserved_position:type_name -> rackswarm.record.v1.Position
+	0,  // 6: rackswarm.tracker.v1.Assignments.assignments:type_name -> rackswarm.tracker.v1.Assignment
+	11, // 7: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
+	11, // 8: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
+	3,  // 9: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
+	2,  // 10: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
+	11, // 11: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	11, // 12: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	11, // 13: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
+	4,  // 14: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
+	11, // 15: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
+	5,  // 16: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
+	6,  // 17: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
+	6,  // 18: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	6,  // 19: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_rollout_proto_init() }

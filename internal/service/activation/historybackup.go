@@ -33,14 +33,18 @@ func (a *Activator) loadBackup() *history {
 }
 
 // restoreBackup precedes the first activation. If the backup is from another fleet than the record of
-// state, it restores only the ID of the last good release, which the service may still run.
+// state, it restores only the ID of the last good release, which the service may still run, and a name that state binds alike.
 func (a *Activator) restoreBackup(state record.State) {
 	backup := a.backup
 	if a.backup = nil; backup.belongsTo(state, a.config.Channel) {
 		a.config.Logger.Warn("lost activation history restored from its backup", "release", backup.State.Current.Name)
 		a.startMachine(backup.State, true) // An operator's backup may omit the state directory.
 	} else if backup.State.Current.GetID() == a.config.LinkedID {
-		a.startMachine(activationstate.State{LastGood: backup.State.LastGood}, true)
+		restored := activationstate.State{LastGood: backup.State.LastGood}
+		if backup.isCurrentBound(state, a.config.Channel) {
+			restored.LinkedName = backup.State.Current.Name
+		}
+		a.startMachine(restored, true)
 	}
 }
 
@@ -55,7 +59,21 @@ func (h history) belongsTo(state record.State, channelName string) bool {
 		slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool { return wasActivated(past.Release) }) {
 		return true
 	}
-	binding, _ := state.Names.FindBinding(channelName, current.Name)
-	return binding.HasDigest(current.ManifestDigest) && channel.Active != nil &&
+	return h.isCurrentBound(state, channelName) && channel.Active != nil &&
 		channel.Active.Position.Compare(current.Position) > 0 && channel.Active.Position.Compare(h.State.Failure.ReleasePosition) > 0
+}
+
+// isCurrentBound reports whether state binds the name of the current release of h to its content. The binding of a release with
+// variants has no digest of one, so its name suffices once state no longer describes that release.
+func (h history) isCurrentBound(state record.State, channelName string) bool {
+	current := h.State.Current
+	binding, _ := state.Names.FindBinding(channelName, current.Name)
+	if current.Variant == "" {
+		return binding.HasDigest(current.ManifestDigest)
+	}
+	if known := state.GetChannel(channelName).FindCommittedRelease(current.Name); known != nil {
+		variant := known.FindVariant(current.Variant)
+		return variant != nil && variant.ManifestDigest == current.ManifestDigest
+	}
+	return binding.HasContent()
 }

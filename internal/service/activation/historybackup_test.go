@@ -51,3 +51,15 @@ func TestBackupAppliesAfterRollbacksHaveReplacedItsPositions(t *testing.T) {
 	require.True(t, newHistory(2).belongsTo(state, "a"))
 	require.False(t, newHistory(4).belongsTo(state, "a"))
 }
+
+func TestBackupWithAVariantBelongsToTheFleetThatBindsItsName(t *testing.T) {
+	variant := record.Release{Variant: "gpu=h100", ManifestDigest: computeID("h100")}
+	whole := newRelease("v1", 1).WithVariants([]record.Release{variant})
+	backup := history{State: activationstate.State{Current: activationstate.Release{Name: "v1", Variant: variant.Variant, ManifestDigest: variant.ManifestDigest, Position: whole.Position}}}
+	state := record.State{Channels: map[string]record.Channel{"a": {Active: newRelease("v12", 12)}}}
+	require.False(t, backup.belongsTo(state, "a"))
+	state.Names = state.Names.Bind("a", whole)
+	require.True(t, backup.belongsTo(state, "a"))
+	state.Channels["a"] = record.Channel{Active: newRelease("v12", 12), Recent: []record.Release{*newRelease("v1", 2)}}
+	require.False(t, backup.belongsTo(state, "a"), "the release has other files")
+}

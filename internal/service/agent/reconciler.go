@@ -73,7 +73,7 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 
 // planChannel returns a plan without usable releases.
 func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest) *channelPlan {
-	inputs := s.readInputs(state)
+	inputs := s.readInputs(state, heldDigests)
 	view := s.activator.GetMachine().Evaluate(inputs)
 	channel := &channelPlan{switcher: s, inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), linkedID: view.GetLinkedID(), currentID: view.Current.GetID()}
 	s.storeVariantMarks(view, state)

@@ -24,6 +24,8 @@ type switcher struct {
 	plan atomic.Pointer[channelPlan]
 	// lostPosition is activationstate.Inputs.LostPosition, or nil.
 	lostPosition atomic.Pointer[record.Position]
+	// possibleHolder is activationstate.Inputs.PossibleHolder, or nil.
+	possibleHolder atomic.Pointer[string]
 
 	stop          func()         // awaits the activator; nil until that runs; owned by the reconciler's goroutine
 	gate          switchGate     // owned by the reconciler's goroutine
@@ -33,8 +35,11 @@ type switcher struct {
 }
 
 // readInputs returns the inputs for state, without IsCaughtUp and VerifiedIDs.
-func (s *switcher) readInputs(state record.State) activationstate.Inputs {
-	inputs := activationstate.Inputs{Fleet: state}
+func (s *switcher) readInputs(state record.State, heldDigests []manifest.Digest) activationstate.Inputs {
+	inputs := activationstate.Inputs{Fleet: state, HeldDigests: heldDigests, LinkedDigest: s.node.store.GetManifestDigest(s.activator.GetMachine().GetLinkedID())}
+	if name := s.possibleHolder.Load(); name != nil {
+		inputs.PossibleHolder = *name
+	}
 	inputs.Assignment, inputs.HasController = s.node.getAssignment(s.channel)
 	if position := s.lostPosition.Load(); position != nil {
 		inputs.LostPosition = *position
@@ -83,8 +88,9 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
 	attempt := machine.Attempt
 	// The ledger is ahead of the plan.
-	assigned := machine.Evaluate(s.readInputs(s.node.ledger.GetNewest().GetState().ResolveVariants(s.node.config.Self.Labels))).Assigned
-	release := s.plan.Load().usable[attempt.Release.GetID()]
+	planned, newest := s.plan.Load(), s.node.ledger.GetNewest().GetState().ResolveVariants(s.node.config.Self.Labels)
+	assigned := machine.Evaluate(s.readInputs(newest, planned.inputs.HeldDigests)).Assigned
+	release := planned.usable[attempt.Release.GetID()]
 	if release == nil || attempt.Purpose == activationstate.PurposeActivate && (assigned == nil || assigned.Position != attempt.Release.Position) {
 		return activation.ErrSuperseded
 	}

@@ -1,0 +1,13 @@
+# A server kept a withdrawn release
+
+**Found by.** A model, as an independent tester.
+
+**How it showed.** It did so under a cordon, after missing a rollback and ten releases; during the download of the release after a missed rollback; and with variants after losing `state/`.
+
+**Cause.** The record dropped the last rollback with any later rollout. The assigned release was the newest, even if it was not downloaded. The backup of the history compared the digest of a variant with that of the whole release.
+
+**Fix.** The rollback expires only if a later rollout repeats an earlier release, which the order of the names shows. A server follows a missed rollback to a release that it holds, until it has the next. The backup is compared by variant, or by name once the record has dropped the release.
+
+**Cost.** One more reload, and one release in the record. After a repeated release, a server that has missed eight rollouts still keeps its own.
+
+**Tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestMissedRollbackPrecedesTheDownloadOfTheNextRelease`, `TestBackupWithAVariantBelongsToTheFleetThatBindsItsName`.
