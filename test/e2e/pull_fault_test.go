@@ -101,3 +101,30 @@ func TestPullDiscardsWhatAnInterruptedOneHasLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestPullFollowsTheKernelThroughALinkAndItsParent(t *testing.T) {
+	t.Parallel()
+	fleet, physical, logical := StartFleet(t, 0), WriteFiles(t, map[string][]byte{"workspace/file": nil}), t.TempDir()
+	publishSequence(t, fleet, 1, 1, smallSize)
+	require.NoError(t, os.Symlink(filepath.Join(physical, "workspace"), filepath.Join(logical, "link")))
+	fleet.MustRun("pull", "v1", "--output-dir", logical+"/link/../model")
+	requireSameTree(t, WriteRelease(t, 1, smallSize), filepath.Join(physical, "model"))
+	require.NoDirExists(t, filepath.Join(logical, "model"))
+}
+
+func TestTimeoutHoldsForAPullIntoAHungMount(t *testing.T) {
+	t.Parallel()
+	remote := &remoteFileSystem{}
+	directory, fleet := mountDirectory(t, t.TempDir(), remote), StartFleet(t, 0)
+	publishSequence(t, fleet, 1, 1, smallSize)
+	remote.isMetadataHung.Store(true)
+	fleet.Run("pull", "v1", "--output-dir", filepath.Join(directory, "model"), "--timeout", "2s").RequireFailure(t, 3, "--timeout of 2s expired")
+}
+
+func TestPullRefusesAMountThatIgnoresModes(t *testing.T) {
+	t.Parallel()
+	directory, fleet := mountDirectory(t, t.TempDir(), &remoteFileSystem{ignoresModes: true}), StartFleet(t, 0)
+	publishSequence(t, fleet, 1, 1, smallSize)
+	fleet.Run("pull", "v1", "--output-dir", directory).RequireFailure(t, 1, "does not store file modes")
+	require.NoDirExists(t, filepath.Join(directory, ".rackswarm-pull"))
+}

@@ -35,6 +35,15 @@ type remoteFileSystem struct {
 	lacksChangeTime bool
 	// isMetadataHung blocks attribute requests until unblocked is closed.
 	isMetadataHung atomic.Bool
+	// ignoresModes accepts a chmod without effect, as rclone does.
+	ignoresModes bool
+}
+
+func (f *remoteFileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if f.ignoresModes {
+		in.Valid &^= fuse.FATTR_MODE
+	}
+	return f.RawFileSystem.SetAttr(cancel, in, out)
 }
 
 func (f *remoteFileSystem) Statx(<-chan struct{}, *fuse.StatxIn, *fuse.StatxOut) fuse.Status {

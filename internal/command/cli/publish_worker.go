@@ -14,7 +14,7 @@ import (
 )
 
 // A process cannot exit while a FUSE server leaves one of its requests unanswered, and closing a file is such a
-// request. So that --timeout and signals hold, publish leaves a source on FUSE to a worker: a child process with
+// request. So that --timeout and signals hold, publish and pull leave a directory on FUSE to a worker: a child process with
 // the same arguments, whose exit it does not await. They share a socket, on which the worker sends its exit
 // code, and whose end interrupts the worker.
 const (

@@ -33,9 +33,12 @@ func (c *pullCommand) Validate() error {
 	return nil
 }
 
-func (c *pullCommand) Run(ctx context.Context, environment *environment) error {
+func (c *pullCommand) Run(ctx context.Context, environment *environment, root *rootCommand) error {
 	if c.OutputDir == "" {
 		return exitError{errors.New("--output-dir is empty"), exitUsage}
+	}
+	if err := delegateToWorker(ctx, c.OutputDir, root); err != nil {
+		return err
 	}
 	loaded, err := credentials.Load(c.Credentials)
 	if err != nil {

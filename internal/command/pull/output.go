@@ -38,6 +38,10 @@ func openOutput(path string) (*outputDirectory, error) {
 	if err := os.MkdirAll(path, 0o755); err != nil { //nolint:gosec // Another user's service reads the release.
 		return nil, err
 	}
+	path, err := resolvePath(path)
+	if err != nil {
+		return nil, err
+	}
 	o := &outputDirectory{
 		path: path, workPath: filepath.Join(path, workDirectoryName), sealedPath: filepath.Join(path, workDirectoryName, sealedDirectoryName),
 		lock: flock.New(path, flock.SetFlag(os.O_RDONLY)),
@@ -53,6 +57,35 @@ func openOutput(path string) (*outputDirectory, error) {
 	}
 	o.hasFiles = slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !isIgnoredEntry(entry.Name()) })
 	return o, nil
+}
+
+// resolvePath returns the absolute path of an existing directory, as the kernel finds it.
+// filepath.Join and filepath.Abs would remove a ".." together with a symbolic link before it.
+func resolvePath(path string) (string, error) {
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := unix.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = workingDirectory + "/" + path
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// checkModesAreStored refuses a file system that cannot make a file read-only, which is how the store marks a verified one.
+func (o *outputDirectory) checkModesAreStored() error {
+	const mode = 0o444
+	path := filepath.Join(o.workPath, "mode-probe")
+	defer os.Remove(o.workPath) // unless it has the files of an earlier pull
+	defer os.Remove(path)
+	if err := cmp.Or(os.MkdirAll(o.workPath, 0o700), os.RemoveAll(path), os.WriteFile(path, nil, 0o600), os.Chmod(path, mode)); err != nil {
+		return err
+	}
+	status, err := os.Stat(path)
+	if err == nil && status.Mode().Perm() != mode {
+		return fmt.Errorf("its file system does not store file modes: a file has %s after a change to %s; pull into a local directory, and copy that", status.Mode().Perm(), fs.FileMode(mode))
+	}
+	return err
 }
 
 func isIgnoredEntry(name string) bool { return name == workDirectoryName || name == "lost+found" }
@@ -78,6 +111,9 @@ func (o *outputDirectory) verifyFiles(ctx context.Context, described *manifest.M
 func (o *outputDirectory) storeRelease(ctx context.Context, id manifest.Digest, described *manifest.Manifest,
 	fetch func(context.Context, *storage.Release, *manifest.Manifest) error,
 ) error {
+	if err := o.checkModesAreStored(); err != nil {
+		return err
+	}
 	store, err := storage.Open(o.workPath, storage.Options{ReserveBytes: 1}) // the volume may be sized for the release
 	if err != nil {
 		return err

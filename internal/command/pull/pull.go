@@ -1,7 +1,7 @@
 // Package pull downloads one release from the swarm into a directory.
 //
 // It reads the signed record and the holders from the trackers as a viewer does, so it never becomes a member.
-// It listens on no port and serves no piece. Run returns after every goroutine has exited.
+// It listens on no port and serves no piece. Run returns after every goroutine has exited, unless the output directory hangs.
 package pull
 
 import (
@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
@@ -18,6 +19,9 @@ import (
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 )
+
+// closeTimeout is how long Run waits for the output directory after its context has ended.
+const closeTimeout = 5 * time.Second
 
 // Config describes one pull.
 type Config struct {
@@ -44,17 +48,42 @@ type Result struct {
 
 // Run downloads what the output directory lacks of the release. It waits for holders until ctx ends.
 func Run(ctx context.Context, config Config) (*Result, error) {
+	var result *Result
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = pullRelease(ctx, config)
+		ended <- err
+	}()
+	var err error
+	select {
+	case err = <-ended:
+	case <-ctx.Done():
+		select {
+		case err = <-ended:
+		case <-time.After(closeTimeout):
+			return nil, fmt.Errorf("output directory %s has not answered within %s: %w", config.OutputDirectory, closeTimeout, context.Cause(ctx))
+		}
+	}
+	return result, err
+}
+
+func pullRelease(ctx context.Context, config Config) (*Result, error) {
 	dialer := transport.NewDialer(config.Credentials, transport.Options{})
 	defer dialer.Close()
 	trackers := trackerclient.NewClient(config.Trackers, dialer)
-	release, err := findRelease(ctx, dialer, trackers, config.Channel, config.ReleaseName)
+	head, err := trackers.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	release, err := findRelease(ctx, dialer, trackers, head.Newest.GetState(), config.Channel, config.ReleaseName)
 	if err != nil {
 		return nil, err
 	}
 	if err := release.CheckLabels(config.Labels); err != nil {
 		return nil, fmt.Errorf("%w; select one with --label", err)
 	}
-	release = release.ResolveVariant(config.Labels)
+	release = withCurrentID(*release.ResolveVariant(config.Labels), head.Newest.GetState().GetChannel(config.Channel))
 	output, err := openOutput(config.OutputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("output directory %s: %w", config.OutputDirectory, err)
@@ -82,12 +111,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 }
 
 // findRelease returns the committed release called name, from the newest record, the trackers' history, or the nodes that retain it.
-func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *trackerclient.Client, channel, name string) (*record.Release, error) {
-	head, err := trackers.GetHead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	newest := head.Newest.GetState().GetChannel(channel)
+func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *trackerclient.Client, state record.State, channel, name string) (*record.Release, error) {
+	newest := state.GetChannel(channel)
 	if release := newest.FindCommittedRelease(name); release != nil {
 		return release, nil
 	}
@@ -112,4 +137,18 @@ func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *tracke
 		names = append(names, release.Name)
 	}
 	return nil, fmt.Errorf("unknown release %q: the recent releases of channel %q are %q", name, channel, names)
+}
+
+// withCurrentID returns content with the ID of the newest release of channel that has its manifest. Files that
+// are published again get another ID once no recent release has them, and servers offer their pieces only under that.
+func withCurrentID(content record.Release, channel record.Channel) *record.Release {
+	for index := range channel.Recent {
+		for _, recent := range record.ListContents(&channel.Recent[index]) {
+			if recent.ManifestDigest == content.ManifestDigest {
+				content.DraftDigest = recent.DraftDigest
+				return &content
+			}
+		}
+	}
+	return &content
 }

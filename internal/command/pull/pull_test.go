@@ -65,3 +65,13 @@ func TestEverySourceIsAskedOnceBeforeAnyIsAskedAgain(t *testing.T) {
 	}
 	require.Equal(t, map[string]int{"a": 1, "b": 1, "c": 1, "origin": 1}, requestCounts)
 }
+
+func TestRepublishedContentIsRequestedUnderItsNewestID(t *testing.T) {
+	old := record.Release{Name: "v1", ManifestDigest: manifest.Digest{1}, DraftDigest: manifest.Digest{2}}
+	other := record.Release{Name: "v9", ManifestDigest: manifest.Digest{3}}
+	republished := record.Release{Name: "v10", ManifestDigest: old.ManifestDigest, DraftDigest: manifest.Digest{4}}
+	require.Equal(t, old.GetID(), withCurrentID(old, record.Channel{Recent: []record.Release{other}}).GetID())
+	actual := withCurrentID(old, record.Channel{Recent: []record.Release{other, republished}})
+	require.Equal(t, republished.GetID(), actual.GetID())
+	require.Equal(t, "v1", actual.Name)
+}

@@ -32,7 +32,7 @@ type Page struct {
 	Entries []entry `json:"entries"`
 	Next    Cursor  `json:"next"`
 	HasMore bool    `json:"has_more"`
-	// HasWebhook is set if the tracker has a webhook, unless its deliveries have failed for takeoverTimeout.
+	// HasWebhook is set if the tracker has a webhook, unless it cannot copy new events, or its deliveries have failed for takeoverTimeout.
 	HasWebhook bool `json:"has_webhook"`
 }
 

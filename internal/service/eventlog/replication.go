@@ -23,7 +23,7 @@ func (s *Service) runReplication(ctx context.Context) {
 	}
 }
 
-// copyEntries adds the entries of every member that answers, and then updates s.isSender and s.hasReachedMembers.
+// copyEntries adds the entries of every member that answers, and then updates s.isSender, s.hasReachedMembers and s.isCutOff.
 func (s *Service) copyEntries(ctx context.Context) {
 	s.copyMutex.Lock()
 	defer s.copyMutex.Unlock()
@@ -45,7 +45,21 @@ func (s *Service) copyEntries(ctx context.Context) {
 	ownIndex := slices.IndexFunc(members, func(member consensus.Member) bool { return member.IsSelf })
 	s.isSender.Store(ownIndex >= 0 && !slices.Contains(hasWebhook[:ownIndex], true))
 	s.hasReachedMembers.Store(len(members) > 0 && cmp.Or(errs...) == nil)
+	s.isCutOff.Store(isCutOff(members, errs))
 	s.log.deliveryRequests.Notify()
+}
+
+// isCutOff reports whether the calls to the leader, or to half of members, have failed with errs. New events then may not arrive.
+func isCutOff(members []consensus.Member, errs []error) bool {
+	failedCount := 0
+	for index, member := range members {
+		if errs[index] != nil {
+			if failedCount++; member.Role == consensus.RoleLeader || 2*failedCount >= len(members) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // copyFromMember copies the log at address from cursor on.

@@ -41,6 +41,8 @@ type Service struct {
 	failingSince atomic.Pointer[time.Time]
 	// hasReachedMembers is set if every member has answered the last call of copyEntries.
 	hasReachedMembers atomic.Bool
+	// isCutOff is the result of that function for the last call of copyEntries.
+	isCutOff atomic.Bool
 
 	copyMutex sync.Mutex        // held for one call of copyEntries
 	cursors   map[string]Cursor // by the address of a member

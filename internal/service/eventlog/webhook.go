@@ -133,7 +133,7 @@ func (s *Service) runDeliveries(ctx context.Context) {
 // canDeliver implements Page.HasWebhook.
 func (s *Service) canDeliver() bool {
 	failingSince := s.failingSince.Load()
-	return s.config.Webhook != nil && (failingSince == nil || time.Since(*failingSince) < takeoverTimeout)
+	return s.config.Webhook != nil && !s.isCutOff.Load() && (failingSince == nil || time.Since(*failingSince) < takeoverTimeout)
 }
 
 // deliverEvent posts gap, unless that is nil, and then event.
