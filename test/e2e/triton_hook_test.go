@@ -400,3 +400,23 @@ func TestTritonHookRequiresAFormerStepThatClientsHaveCalled(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "encoder/load")
 }
+
+func TestTritonHookKeepsAModelThatItCannotRecord(t *testing.T) {
+	t.Parallel()
+	files, releasesDirectory := buildTritonRelease("v1"), t.TempDir()
+	older, newer := filepath.Join(releasesDirectory, "v1"), filepath.Join(releasesDirectory, "v2")
+	require.NoError(t, os.Symlink(WriteFiles(t, files), older))
+	files["encoder/1/model"] = []byte("corrupt")
+	require.NoError(t, os.Symlink(WriteFiles(t, files), newer))
+	require.NoError(t, os.Symlink(filepath.Join("absent", "list"), filepath.Join(releasesDirectory, ".reload-triton-default")))
+	triton, url := startTriton(t, older)
+	require.NoError(t, triton.loadModel("vad", true))
+	for _, directory := range []string{newer, older} {
+		triton.mutex.Lock()
+		triton.repository = directory
+		triton.mutex.Unlock()
+		output, err := runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + directory}, "translate", url)
+		require.Equal(t, directory == newer, err != nil, output)
+	}
+	require.Equal(t, map[string]string{"translate": "v1", "encoder": "v1", "vad": "v1"}, triton.listServedVersions())
+}

@@ -1,6 +1,9 @@
 package serving
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -143,4 +146,12 @@ func TestExampleEnablesAServerWithoutACheck(t *testing.T) {
 	for _, state := range []string{"ready", "drain", "ready"} {
 		e2e.StartWith(t, e2e.StartOptions{BinaryPath: "../../packaging/examples/set-haproxy-state"}, "TCP:"+f.adminAddress, "llama/agent-1", state).Wait().RequireSuccess(t)
 	}
+}
+
+func TestExampleRefusesTheAddressOfAnotherServer(t *testing.T) {
+	requirePrograms(t, "curl", "flock", "setsid")
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer other.Close()
+	options := e2e.StartOptions{BinaryPath: "../../packaging/examples/restart-llama", Environment: []string{"RACKSWARM_RELEASE_PATH=" + t.TempDir()}}
+	e2e.StartWith(t, options, filepath.Join(t.TempDir(), "pid"), other.Listener.Addr().String()).Wait().RequireFailure(t, 1, "has not started")
 }
