@@ -14,6 +14,9 @@ import (
 // minReserveSize lets the content of a small file grow while the disk is full.
 const minReserveSize = 64 << 10
 
+// secondSpareSuffix names another spare on Btrfs, where the ordinary file that the first one replaces cannot become a spare.
+const secondSpareSuffix = ".second"
+
 // noCopyOnWriteFlag is FS_NOCOW_FL, which only an empty file accepts.
 const noCopyOnWriteFlag = 0x00800000
 
@@ -40,6 +43,13 @@ func WriteFileWithReserve(path, reservePath string, content []byte, mode fs.File
 // CreateReserve makes the spare file of WriteFileWithReserve, with room for at least sizeBytes.
 func CreateReserve(reservePath string, sizeBytes int) error {
 	sizeBytes = max(sizeBytes, minReserveSize)
+	if err := createSpare(reservePath, sizeBytes); err != nil || !isBtrfs(reservePath) {
+		return err
+	}
+	return createSpare(reservePath+secondSpareSuffix, sizeBytes)
+}
+
+func createSpare(reservePath string, sizeBytes int) error {
 	if info, err := os.Stat(reservePath); err == nil && info.Size() >= int64(sizeBytes) && !isCopyOnWrite(reservePath) {
 		return nil
 	}
@@ -57,10 +67,14 @@ func CreateReserve(reservePath string, sizeBytes int) error {
 	return errors.Join(file.CloseAtomicallyReplace(), SyncDirectory(filepath.Dir(reservePath)))
 }
 
+func isBtrfs(path string) bool {
+	var volume unix.Statfs_t
+	return unix.Statfs(path, &volume) == nil && volume.Type == unix.BTRFS_SUPER_MAGIC
+}
+
 // isCopyOnWrite reports whether path is a Btrfs file that needs free blocks to be overwritten.
 func isCopyOnWrite(path string) bool {
-	var volume unix.Statfs_t
-	if unix.Statfs(path, &volume) != nil || volume.Type != unix.BTRFS_SUPER_MAGIC {
+	if !isBtrfs(path) {
 		return false
 	}
 	file, err := os.Open(path)
@@ -73,6 +87,9 @@ func isCopyOnWrite(path string) bool {
 }
 
 func replaceFromReserve(path, reservePath string, content []byte, mode fs.FileMode) error {
+	if isCopyOnWrite(reservePath) {
+		_ = os.Rename(reservePath+secondSpareSuffix, reservePath) // The write reports a failure.
+	}
 	file, err := os.OpenFile(reservePath, os.O_WRONLY, 0)
 	if err != nil {
 		return err
