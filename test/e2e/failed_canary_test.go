@@ -53,3 +53,17 @@ func TestFailedCanaryBlocksWiderActivation(t *testing.T) {
 		})
 	}
 }
+
+func TestCanaryWithAStagedFixSuppliesTheActiveRelease(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1, "--activation-hook", `test "$RACKSWARM_RELEASE_NAME" != v3`)
+	canary := fleet.Agents[0]
+	publishSequence(t, fleet, 1, 1, smallSize, "--wait")
+	fleet.MustRun("activate", publishSequence(t, fleet, 2, 2, smallSize, "--stage")[0], "--server", canary.Name, "--wait")
+	fleet.Run("activate", publishSequence(t, fleet, 3, 3, smallSize, "--stage")[0], "--server", canary.Name, "--wait").RequireFailure(t, 1, canary.Name)
+	publishSequence(t, fleet, 4, 4, smallSize, "--stage")
+	fleet.Origins[0].Stop()
+	late := fleet.StartAgent("ams", "r1")
+	late.WaitForStderr("release activated")
+	late.RequireActive(WriteRelease(t, 1, smallSize))
+}

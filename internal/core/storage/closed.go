@@ -44,7 +44,7 @@ func repeatClosedCheck(ctx context.Context, runCheck func() time.Duration) {
 	}
 }
 
-// checkClosedReleases relies on the seals of a rollback release, and hashes its other files. That also replaces a lost index.
+// checkClosedReleases relies on the seals of a rollback release, and hashes its other files. That also replaces a lost or outdated index.
 // duration omits the hashing, which the next call does not repeat.
 func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool, duration time.Duration) {
 	s.mutex.Lock()
@@ -80,16 +80,26 @@ func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, stat
 	if !hasAllPieces() {
 		return false, 0
 	}
-	isIndexed, isIndexLost := state.isComplete, false
-	if !isIndexed {
-		indexed, err := s.loadIndex(l)
-		isIndexed, isIndexLost = indexed.All(), err != nil
+	indexed, isIndexLost := l.newExtentSet().SetAll(), false
+	if !state.isComplete {
+		indexed, err = s.loadIndex(l)
+		// The index is never synced, so a power loss can leave one from the download.
+		isIndexLost = err != nil || !indexed.All() && l.findExtentsOfFinalFiles().All()
 	}
-	if !isIndexed && !isIndexLost || !isRetained {
-		return isIndexed, 0
+	if !indexed.All() && !isIndexLost || !isRetained {
+		return indexed.All(), 0
 	}
 	hasUnreadExtents, hashDuration := s.hashUnsealedFiles(ctx, l)
-	return (isIndexed || !hasUnreadExtents) && hasAllPieces(), hashDuration // A read error may be temporary.
+	if isIndexLost && hasUnreadExtents { // A read error may be temporary.
+		return false, hashDuration
+	}
+	if isIndexLost {
+		stored := l.findExtentsOfFinalFiles()
+		if s.clearDamagedExtents(l, stored); stored.All() {
+			s.saveScannedIndex(l, stored, indexed, state.openCount)
+		}
+	}
+	return hasAllPieces(), hashDuration
 }
 
 // findStoredPieces returns, by piece index in the encoded manifest, whether an extent in indexed is within its file and has no

@@ -133,3 +133,25 @@ func TestOneStalledCheckDoesNotDelayTheNextCheckOfClosedReleases(t *testing.T) {
 		require.Equal(t, []time.Duration{0, scrubInterval, scrubInterval, scrubInterval, scrubInterval, closedCheckDelayFactor * time.Second}, delays)
 	})
 }
+
+func TestClosedReleaseWithAnIndexFromItsDownloadIsHeld(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		store := openTemporaryStore(t)
+		previous := installClosed(t, store, newModelFixture(1))
+		require.NoError(t, os.WriteFile(store.getIndexPath(previous.id), encodeIndex(previous.id, previous.newExtentSet().Set(0)), privateFileMode))
+		if isDamaged {
+			flipByte(t, previous.getPath("b.bin"), 0)
+		}
+		store = reopenStore(t, store)
+		store.SetPolicy(newPolicy(retention.ClassRollback, previous.id))
+		for range 2 {
+			store.checkClosedReleases(t.Context())
+			require.Equal(t, !isDamaged, slices.Contains(store.GetInventory().CompleteReleases, previous.id))
+		}
+		if !isDamaged {
+			reader, err := store.OpenReader(previous.id)
+			require.NoError(t, err)
+			require.True(t, reader.GetHeldPieces().All())
+		}
+	}
+}

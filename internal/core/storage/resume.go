@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"rackswarm/internal/format/manifest"
@@ -102,13 +101,15 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 	return stored, indexed, errors.Join(err, ctx.Err(), s.finishScan(l.id, readErrs...))
 }
 
-// saveScannedIndex stores the result of scanRelease, which has synced the files that it hashed. After a failure, the next scan hashes them again.
-func (s *Store) saveScannedIndex(l *layout, stored *bitset.BitSet, openCount uint64) {
-	directories := make(pathSet)
+// saveScannedIndex replaces the index of a closed release, which has indexed, with stored. After a failure, the next scan hashes the files again.
+func (s *Store) saveScannedIndex(l *layout, stored, indexed *bitset.BitSet, openCount uint64) {
+	paths := make(pathSet)
 	for file := range l.manifest.Files {
-		directories.addWithParents(filepath.Dir(l.getFilePath(file)), s.releasesDirectory)
+		if l.countFileExtents(stored, file) > l.countFileExtents(indexed, file) {
+			paths.addWithParents(l.getFilePath(file), s.releasesDirectory)
+		}
 	}
-	if s.syncPaths(directories) == nil && s.claimUnchangedRelease(l.id, openCount) {
+	if s.syncPaths(paths) == nil && s.claimUnchangedRelease(l.id, openCount) {
 		defer s.endUnchangedClaim(l.id)
 		_ = s.disk.overwriteFile(s.getIndexPath(l.id), encodeIndex(l.id, stored))
 	}

@@ -157,7 +157,7 @@ func (s *Store) loadSource(ctx context.Context, id manifest.Digest) (*sourceRele
 			return nil, err
 		}
 		if source.draft == nil && !source.stored.Equal(indexed) {
-			s.saveScannedIndex(source.layout, source.stored, source.openCount)
+			s.saveScannedIndex(source.layout, source.stored, indexed, source.openCount)
 		}
 		durable = source.stored
 	}

@@ -52,6 +52,9 @@ func describeNeeds(name string, view *activationstate.View, heldDigests []manife
 	for _, release := range []*record.Release{view.FindFallback(), findPlanFallback(view)} {
 		if release != nil && slices.Contains(heldDigests, release.ManifestDigest) {
 			pinnedIDs = append(pinnedIDs, release.GetID())
+		} else if release != nil && !release.IsUnresolved() && !slices.Contains(needs.RetainedIDs, release.GetID()) {
+			// The server may have a part of it, or all of it without an index.
+			needs.RetainedIDs = slices.Insert(needs.RetainedIDs, 0, release.GetID())
 		}
 	}
 	needs.RunningIDs = listDistinct(pinnedIDs)

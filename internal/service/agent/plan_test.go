@@ -86,3 +86,11 @@ func TestFallbackOfAPlanIsPinnedUntilItsSuccess(t *testing.T) {
 	needs = describeNeeds("", newView(newState(active, active), channel, rollout.Assignment{ConfirmedPosition: active.Position}), heldDigests)
 	require.NotContains(t, needs.RunningIDs, fallback.GetID())
 }
+
+func TestIncompleteFallbackOfAPlanIsRetained(t *testing.T) {
+	fallback, active := newRelease("v1", 1), newRelease("v2", 2)
+	channel := record.Channel{Active: active, Plan: &record.Plan{ReleasePosition: active.Position, Fallback: fallback}}
+	needs := describeNeeds("", newView(newState(active, active), channel, rollout.Assignment{}), nil)
+	require.NotContains(t, needs.RunningIDs, fallback.GetID())
+	require.Equal(t, fallback.GetID(), needs.RetainedIDs[0])
+}

@@ -139,7 +139,7 @@ func (o *Origin) reconcile(ctx context.Context, state record.State) {
 func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 	channel := state.GetChannel(needs.Name)
 	// A copy counts for a publication only once it is reread, even if the origin held the content before.
-	needs.Pending = channel.Active
+	needs.Pending, needs.RunsElsewhere = channel.Active, true
 	for index := range channel.EarlierCanaries {
 		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(&channel.EarlierCanaries[index].Release)...)
 	}

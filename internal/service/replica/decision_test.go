@@ -349,3 +349,17 @@ func TestRetainedReleasesAreServedWithoutAnEffectOnThePolicy(t *testing.T) {
 	}
 	require.Equal(t, expectedPolicy, f.buildPolicy())
 }
+
+func TestPauseHoldsOnlyTheFirstDownloadOfAReleaseThatRunsElsewhere(t *testing.T) {
+	f := newDecisionFixture("a")
+	f.rollOutReleases("a", "v1")
+	completed := f.listNewlyComplete()
+	f.publishRelease("a", "v2")
+	f.state.Limits.IsPaused = true
+	require.False(t, f.selectGoals()[computeID("v1")].isHeldByPause())
+	f.getChannel("a").RunsElsewhere = true
+	require.True(t, f.selectGoals()[computeID("v1")].isHeldByPause())
+	f.list = f.list.markComplete(completed)
+	require.False(t, f.selectGoals()[computeID("v1")].isHeldByPause())
+	require.True(t, f.selectGoals()[computeID("v2")].isHeldByPause())
+}

@@ -59,6 +59,19 @@ func (d *documents) shareDocument(release record.Release) *content.Document {
 	return content.ShareReleaseDocument(d.exchange, release.GetID(), digest, size, stored)
 }
 
+// offerStoredManifest starts or ends the sharing of a manifest that is neither downloaded nor parsed.
+func (d *documents) offerStoredManifest(release record.Release, isOffered bool) {
+	switch {
+	case !isOffered:
+		d.close()
+		d.manifestDocument = nil
+	case d.manifestDocument == nil:
+		d.manifestDocument = d.shareDocument(release)
+	case !d.manifestDocument.IsHeld():
+		d.manifestDocument.Supply(d.engine.LoadDocument(&release))
+	}
+}
+
 func (d *documents) updateDraft(upload *Upload, mayDownload bool) (err error) {
 	if d.draftDocument == nil {
 		return nil

@@ -20,6 +20,8 @@ type Channel struct {
 	Pending *record.Release
 	// RunningIDs are the releases that a service may be running. They stay open, so that they are repaired.
 	RunningIDs []manifest.Digest
+	// RunsElsewhere is set if other nodes run those, so that a pause holds the download of one that was never complete.
+	RunsElsewhere bool
 	// RehashTimes, by ID, require a later verification than the command that selects a release does.
 	RehashTimes map[manifest.Digest]time.Time
 	// RetainedIDs are kept for a rollback while they fit, the most useful first.
@@ -70,7 +72,11 @@ func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
 			goals[channel.Refill.GetID()] = Goal{Release: *channel.Refill, Mode: ModeDownload}
 		}
 		for _, id := range channel.RunningIDs {
-			goals[id] = Goal{Release: d.findRelease(id), Mode: ModeDownload} // A pause delays no repair.
+			goal := Goal{Release: d.findRelease(id), Mode: ModeDownload} // A pause delays no repair.
+			if channel.RunsElsewhere && d.state.Limits.IsPaused {
+				goal.Mode, goal.isRepair = ModePaused, d.wasComplete(&goal.Release)
+			}
+			goals[id] = goal
 		}
 	}
 	for _, channel := range d.channels {
@@ -105,17 +111,24 @@ func (d *decisionInputs) wasComplete(release *record.Release) bool {
 // listNewlyComplete returns the argument of releaseList.markComplete, without the releases that the list has marked.
 func (d *decisionInputs) listNewlyComplete() map[manifest.Digest]record.Position {
 	completed := map[manifest.Digest]record.Position{}
+	addRelease := func(release *record.Release) {
+		if entry := d.getIndex().findSelection(release); entry != nil && !entry.wasComplete && d.statuses[release.GetID()].wasComplete() {
+			completed[release.GetID()] = getSelectedPosition(release)
+		}
+	}
 	for _, channel := range d.channels {
+		for _, id := range channel.RunningIDs {
+			addRelease(new(d.findRelease(id)))
+		}
 		for _, release := range channel.Releases {
-			if entry := d.getIndex().findSelection(release); entry != nil && !entry.wasComplete && d.statuses[release.GetID()].wasComplete() {
-				completed[release.GetID()] = getSelectedPosition(release)
-			}
+			addRelease(release)
 		}
 	}
 	return completed
 }
 
-// addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks, and those of requestedIDs.
+// addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks, those of requestedIDs,
+// and each that is active in its channel.
 func (d *decisionInputs) addRetainedGoals(goals map[manifest.Digest]Goal) {
 	maxGoalCount := len(goals) + maxServedRetainedCount
 	var requestedBases []retention.Entry
@@ -123,8 +136,13 @@ func (d *decisionInputs) addRetainedGoals(goals map[manifest.Digest]Goal) {
 		requestedBases = slices.DeleteFunc(d.listBases(), func(entry retention.Entry) bool { return !slices.Contains(d.requestedIDs, entry.ID) })
 	}
 	for _, entry := range slices.Concat(d.listRollbacks(), requestedBases) {
-		if _, isNeeded := goals[entry.ID]; !isNeeded && (len(goals) < maxGoalCount || slices.Contains(d.requestedIDs, entry.ID)) {
-			goals[entry.ID] = Goal{Release: d.findRelease(entry.ID), isRetained: true}
+		if goal, isNeeded := goals[entry.ID]; isNeeded && !goal.isRetained {
+			continue
+		}
+		active := d.state.GetChannel(entry.Channel).Active
+		isActive := goals[entry.ID].offersManifest || active != nil && active.GetID() == entry.ID
+		if isActive || len(goals) < maxGoalCount || slices.Contains(d.requestedIDs, entry.ID) {
+			goals[entry.ID] = Goal{Release: d.findRelease(entry.ID), isRetained: true, offersManifest: isActive}
 		}
 	}
 }

@@ -57,6 +57,8 @@ type Goal struct {
 	isRepair bool
 	// isRetained selects serveRetained instead of run. It is constant for the life of a replica.
 	isRetained bool
+	// offersManifest is set for such a replica of an active release, which no other is about to replace.
+	offersManifest bool
 }
 
 // isHeldByPause reports whether a pause keeps the replica from fetching anything.

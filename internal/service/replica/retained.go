@@ -28,16 +28,20 @@ type RetainedPieces interface {
 // serveRetained offers the stored pieces of a release that the record omits, until ctx ends, so that a server
 // which still runs it can repair it. It neither opens nor writes the release, so it has no effect on retention.
 //
-// It does not offer the manifest. After a rollback, a server that lacks the release
+// Without Goal.offersManifest, it does not offer the manifest. After a rollback, a server that lacks the release
 // therefore requests no piece until an ordinary replica has replaced this one.
 func (r *replica) serveRetained(ctx context.Context) {
 	contentID := content.GetFilesID(r.id)
 	defer r.config.Exchange.RemoveContent(contentID)
 	var offered RetainedPieces
 	var offeredChangeCount int64
+	described := documents{engine: r.config.Engine, exchange: r.config.Exchange}
+	defer described.close()
 	for r.wake.Notify(); r.wake.Wait(ctx); {
-		manifestDigest := r.getStatus().Release.ManifestDigest
+		goal := r.getStatus().Goal
+		manifestDigest := goal.Release.ManifestDigest
 		stored := r.config.FindRetained(manifestDigest)
+		described.offerStoredManifest(goal.Release, goal.offersManifest && stored != nil)
 		if stored == offered && (stored == nil || stored.GetChangeCount() == offeredChangeCount) {
 			continue
 		}
