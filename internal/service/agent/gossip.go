@@ -128,6 +128,9 @@ func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *age
 	if !wakeup.IsClosed(g.recordConfirmed) {
 		request.MaxAnswerAgeMilliseconds = time.Since(g.startedAt).Milliseconds()
 	}
+	if !g.session.IsConnected() {
+		request.MembersDigest = new(g.peers.getMembersDigest())
+	}
 	response, err := g.offerRecord(ctx, peer.Address, request)
 	if name := response.GetNodeName(); err == nil && (name == g.peers.selfName || name != peer.Name && peer.Name != "") {
 		err = fmt.Errorf("node %q answered, expected %q", name, peer.Name)
@@ -137,6 +140,8 @@ func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *age
 	}
 	if err == nil && request.GetNeedsMembers() {
 		err = g.peers.adoptMembers(response)
+	} else if err == nil && len(response.GetMembers()) > 0 && !g.session.IsConnected() {
+		err = g.peers.extendSwarmMembers(response)
 	}
 	if err != nil {
 		g.logger.Debug("gossip exchange failed", "address", peer.Address, "error", err)
@@ -193,7 +198,7 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	if newest := g.ledger.GetNewest(); !bytes.Equal(newest.GetEnvelope(), request.GetEnvelope()) {
 		response.Envelope = newest.EncodePatch(offered)
 	}
-	if request.GetNeedsMembers() {
+	if request.GetNeedsMembers() || request.MembersDigest != nil && g.session.IsConnected() && request.GetMembersDigest() != computeMembersDigest(g.peers.getFleet()) {
 		g.peers.encodeMembers(response)
 	}
 	g.lastCaller.Store(new(request.GetAddress()))

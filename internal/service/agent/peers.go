@@ -1,13 +1,11 @@
 package agent
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/agent/agentpb"
@@ -34,6 +32,8 @@ type peerDirectory struct {
 	mutex     sync.Mutex // serializes writers
 	fleet     atomic.Pointer[topology.Fleet]
 	isAdopted bool // fleet is from adoptMembers
+	// peerMembersDigest is that of the list of the latest extendSwarmMembers since fleet was set, or zero.
+	peerMembersDigest uint64
 }
 
 func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peerDirectory {
@@ -51,6 +51,7 @@ func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
 		fleet = topology.NewFleet(append(slices.DeleteFunc(slices.Clone(adopted.ListMembers()), d.isSelf), fleet.ListMembers()...), adopted.ListSiteLinks())
 	}
 	d.fleet.Store(fleet)
+	d.peerMembersDigest = 0
 	// A node that has yet to hear of its peers would elect itself scheduler, and
 	// then dial its whole site (journal/record-gossip.md).
 	if !d.isAlone() {
@@ -81,16 +82,14 @@ func (d *peerDirectory) encodeMembers(response *agentpb.GossipResponse) {
 
 // adoptMembers uses a peer's member list, in memory, until a tracker supplies one.
 func (d *peerDirectory) adoptMembers(response *agentpb.GossipResponse) error {
-	var table membership.Table
-	for _, member := range response.GetMembers() {
-		if err := table.Add(member.ToTopologyMember()); err != nil {
-			return fmt.Errorf("member list of peer: %w", err)
-		}
+	received, err := decodeMembers(response)
+	if err != nil {
+		return err
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isAlone() {
-		fleet := topology.NewFleet(append(slices.DeleteFunc(table.ListMembers(), d.isSelf), d.getSelf()), response.GetTopology().ToSiteLinks())
+		fleet := topology.NewFleet(append(slices.DeleteFunc(slices.Clone(received.ListMembers()), d.isSelf), d.getSelf()), received.ListSiteLinks())
 		d.isAdopted = true
 		d.fleet.Store(fleet)
 		d.onFleet(fleet)

@@ -35,8 +35,10 @@ type GossipRequest struct {
 	TrackerAddresses []string `protobuf:"bytes,4,rep,name=tracker_addresses,json=trackerAddresses,proto3" json:"tracker_addresses,omitempty"`
 	// While the caller catches up: the time since it started.
 	MaxAnswerAgeMilliseconds int64 `protobuf:"varint,5,opt,name=max_answer_age_milliseconds,json=maxAnswerAgeMilliseconds,proto3" json:"max_answer_age_milliseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// While the caller has no tracker: the digest of its member list.
+	MembersDigest *uint64 `protobuf:"fixed64,70,opt,name=members_digest,json=membersDigest,proto3,oneof" json:"members_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -104,6 +106,13 @@ func (x *GossipRequest) GetMaxAnswerAgeMilliseconds() int64 {
 	return 0
 }
 
+func (x *GossipRequest) GetMembersDigest() uint64 {
+	if x != nil && x.MembersDigest != nil {
+		return *x.MembersDigest
+	}
+	return 0
+}
+
 // GossipResponse completes the exchange.
 type GossipResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -111,7 +120,7 @@ type GossipResponse struct {
 	Envelope []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	// The peer has caught up since its process started.
 	IsCaughtUp bool `protobuf:"varint,2,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
-	// Set if the request has needs_members.
+	// Set if the request has needs_members, or a members_digest that differs from that of a peer with a tracker.
 	Members  []*trackerpb.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Topology *trackerpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The peer's name, since another node may have taken over its address.
@@ -289,13 +298,15 @@ var File_internal_service_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\xd6\x01\n" +
+	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\x95\x02\n" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
 	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\x12+\n" +
 	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12=\n" +
-	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\"\xbb\x03\n" +
+	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\x12*\n" +
+	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01B\x11\n" +
+	"\x0f_members_digest\"\xbb\x03\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -348,6 +359,7 @@ func file_internal_service_agent_agentpb_gossip_proto_init() {
 	if File_internal_service_agent_agentpb_gossip_proto != nil {
 		return
 	}
+	file_internal_service_agent_agentpb_gossip_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
