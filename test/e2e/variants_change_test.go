@@ -74,3 +74,17 @@ func TestDryRunWithoutVariantsIsComparedWithEachActiveVariant(t *testing.T) {
 	require.Zero(t, document.UploadBytes)
 	require.NotContains(t, strings.Join(document.Warnings, "\n"), "lacks the manifest")
 }
+
+func TestBaseRefusesAFileThatMayBelongToOneOfEqualVariants(t *testing.T) {
+	t.Parallel()
+	fleet := startMixedFleet(t)
+	first := variantRelease{source: WriteFiles(t, map[string][]byte{
+		"engines/h100/config": []byte("old"), "engines/a100/config": []byte("old"), "engines/h100/engine": []byte("h100"), "engines/a100/engine": []byte("a100"),
+	})}
+	fleet.MustRun(first.buildArgs("publish", "v1")...)
+	fix := WriteFiles(t, map[string][]byte{"engines/h100/config": []byte("new")})
+	fleet.Run("publish", fix, "--name", "v2", "--base", "v1").RequireFailure(t, 1, `add --variant "gpu=h100:engines/h100"`)
+	fleet.Run("publish", fix+"/engines/h100/config", "--name", "v2", "--base", "v1").RequireFailure(t, 1, "may belong to one")
+	fleet.MustRun("publish", fix+"/engines/h100", "--name", "v2", "--base", "v1")
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"engine": []byte("common")}), "--name", "v3", "--base", "v1", "--delete", "engine")
+}

@@ -72,8 +72,11 @@ func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upl
 			return nil
 		}
 		c.disconnect()
-		if isSourceError(err) || ctx.Err() != nil {
+		if isSourceError(err) {
 			return err
+		}
+		if ctx.Err() != nil { // The earlier failures are the cause of a timeout.
+			return errors.Join(err, c.joinFailures())
 		}
 		c.hasProgressed = c.hasProgressed || hasProgressed
 		isFirstFailure := c.failures[c.address] == nil

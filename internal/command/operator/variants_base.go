@@ -20,16 +20,8 @@ func (p *publisher) checkCommonFiles(ctx context.Context) (err error) {
 	}
 	bases := make([]baseFileIndex, len(p.variants))
 	for index, variant := range p.variants {
-		base, err := variant.fetchBaseManifest(ctx)
-		if err == nil {
-			err = (&chunking.Base{Manifest: base}).CheckStrippedDirectory(variant.listing)
-		}
-		if err != nil {
+		if bases[index], err = variant.indexBaseFiles(ctx); err != nil {
 			return addVariantName(variant.variantName, err)
-		}
-		bases[index] = make(baseFileIndex, len(base.Files))
-		for _, file := range base.Files {
-			bases[index][file.Path] = base.ComputeFileDigest(file)
 		}
 	}
 	firstIndexByPath := map[string]int{} // of the first variant that gets the common file
@@ -47,6 +39,34 @@ func (p *publisher) checkCommonFiles(ctx context.Context) (err error) {
 			}
 		}
 	}
+	return p.checkStrippedSource(bases)
+}
+
+// indexBaseFiles returns the files that the base release has for p's variant after --delete.
+func (p *publisher) indexBaseFiles(ctx context.Context) (_ baseFileIndex, err error) {
+	base, digests := &chunking.Base{DeletedPaths: p.request.DeletedPaths}, baseFileIndex{}
+	if base.Manifest, err = p.fetchBaseManifest(ctx); err != nil {
+		return nil, err
+	}
+	for _, file := range base.Manifest.Files {
+		if !base.IsDeleted(file.Path) {
+			digests[file.Path] = base.Manifest.ComputeFileDigest(file)
+		}
+	}
+	return digests, base.CheckStrippedDirectory(p.listing)
+}
+
+// checkStrippedSource refuses a source without --variant that would replace a file of several variants, if it has lost the directories above it. Those may have named one.
+func (p *publisher) checkStrippedSource(bases []baseFileIndex) error {
+	if len(bases) == 1 || len(p.request.VariantDirectories) > 0 || !p.listing.HasStrippedDirectory() {
+		return nil
+	}
+	for _, filePath := range p.listing.ListCommonPaths() {
+		if _, isReplaced := bases[0][filePath]; isReplaced {
+			return fmt.Errorf("%q would replace that file in every variant of the base release %q, but may belong to one. "+
+				"Publish a local directory that has it at that path for all variants, or in the directory of a --variant", filePath, p.request.BaseName)
+		}
+	}
 	return nil
 }
 
@@ -61,13 +81,12 @@ func (p *publisher) fetchBaseManifest(ctx context.Context) (*manifest.Manifest, 
 	return reader.getBaseManifest(), nil
 }
 
-// checkOmittedVariant refuses a new common file at DIR/PATH if the variants in bases differ at PATH, and one of them
-// has no --variant. Any file of a sole variant counts as differing, since a manifest does not mark the common ones.
+// checkOmittedVariant refuses a new common file at DIR/PATH if a variant in bases has PATH, and one of them
+// has no --variant. Even a file that all have may be from their directories, since a manifest does not mark the common ones.
 func (p *publisher) checkOmittedVariant(bases []baseFileIndex, filePath string) error {
-	differsFrom := func(basePath string, digest manifest.Digest) bool {
-		return slices.ContainsFunc(bases, func(base baseFileIndex) bool { return base[basePath] != digest })
+	isInBase := func(basePath string) bool {
+		return slices.ContainsFunc(bases, func(base baseFileIndex) bool { return base[basePath] != manifest.Digest{} })
 	}
-	isInBase := func(basePath string) bool { return differsFrom(basePath, manifest.Digest{}) }
 	if len(p.request.VariantDirectories) == len(bases) || isInBase(filePath) {
 		return nil
 	}
@@ -75,7 +94,7 @@ func (p *publisher) checkOmittedVariant(bases []baseFileIndex, filePath string) 
 		if character != '/' {
 			continue
 		}
-		if directory, suffix := filePath[:offset], filePath[offset+1:]; differsFrom(suffix, bases[0][suffix]) || len(bases) == 1 && isInBase(suffix) {
+		if directory, suffix := filePath[:offset], filePath[offset+1:]; isInBase(suffix) {
 			return fmt.Errorf("%q would be a new file of every variant, and would not replace %q of the base release %q. To replace that, add %s; to add the file, put it in the directory of each --variant",
 				filePath, suffix, p.request.BaseName, p.suggestVariantFlags(directory))
 		}

@@ -66,18 +66,18 @@ func (b *Base) mergeListing(listing *Listing) (kept []cutFileEntry, emptyDirecto
 }
 
 // CheckStrippedDirectory refuses a listed file that Manifest has under a longer suffix of the file's path at the source.
-// It applies to a single file and to a Selection, and not to the directory of a variant.
+// It applies to a single file and to a Selection, and ignores what DeletedPaths remove.
 func (b *Base) CheckStrippedDirectory(listing *Listing) error {
 	if listing.strippedDirectory == "" {
 		return nil
 	}
 	isListed := map[string]bool{}
-	for _, filePath := range listing.ListCommonPaths() {
-		isListed[filePath] = true
+	for _, file := range listing.files {
+		isListed[file.path] = true
 	}
 	for prefix := listing.strippedDirectory + "/"; prefix != ""; _, prefix, _ = strings.Cut(prefix, "/") {
 		for _, file := range b.Manifest.Files {
-			if filePath, hasPrefix := strings.CutPrefix(file.Path, prefix); hasPrefix && isListed[filePath] {
+			if filePath, hasPrefix := strings.CutPrefix(file.Path, prefix); hasPrefix && isListed[filePath] && !b.IsDeleted(file.Path) {
 				return fmt.Errorf("%s would publish %[2]q, but the base release has that file at %[3]q. "+
 					"Copy it to %[4]q to replace that file, or to %[5]q to publish it without %[6]q, and publish the local directory DIR",
 					listing.tree, filePath, file.Path, "DIR/"+file.Path, "DIR/"+filePath, prefix)
@@ -85,6 +85,11 @@ func (b *Base) CheckStrippedDirectory(listing *Listing) error {
 		}
 	}
 	return nil
+}
+
+// IsDeleted reports whether entryPath is one of DeletedPaths, or is below one.
+func (b *Base) IsDeleted(entryPath string) bool {
+	return slices.ContainsFunc(b.DeletedPaths, func(deletedPath string) bool { return strings.HasPrefix(entryPath+"/", path.Clean(deletedPath)+"/") })
 }
 
 // skipBaseMetadata returns the paths of a base release without those that only an earlier version published.

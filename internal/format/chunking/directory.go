@@ -67,7 +67,11 @@ func (d directoryTree) listEntries(ctx context.Context, listing *Listing) error 
 
 // startWalk sets the Location of listing to d.
 func (d directoryTree) startWalk(listing *Listing, restartTimeout func()) *directoryWalk {
-	absolutePath, _ := filepath.Abs(string(d))
+	absolutePath := string(d)
+	if !filepath.IsAbs(absolutePath) { // filepath.Abs would remove ".." before it resolves the symbolic links of the working directory.
+		workingDirectory, _ := unix.Getwd() // Without one, the walk fails.
+		absolutePath = directoryTree(workingDirectory).resolvePath(absolutePath)
+	}
 	listing.Location, _ = filepath.EvalSymlinks(absolutePath)
 	return &directoryWalk{Listing: listing, root: d, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageTraits{}}
 }
@@ -79,6 +83,9 @@ func (d directoryTree) listSingleFile(ctx context.Context, listing *Listing) err
 	listing.tree = singleFileTree{d, parent}
 	if err := parent.startWalk(listing, func() {}).addEntry(ctx, parent.statEntry(name, isSymbolicLink(string(d))), nil, false); err != nil {
 		return fmt.Errorf("read %s: %w", listing.tree, err)
+	}
+	if len(listing.files) == 0 { // With a base release, nothing else refuses an empty source.
+		return fmt.Errorf("%s is a single file, and is excluded", listing.tree)
 	}
 	listing.Location = filepath.Join(listing.Location, name)
 	listing.strippedDirectory, _ = filepath.Abs(directory) // A release has the name of a symbolic link, not that of its target.
@@ -192,8 +199,8 @@ func (w *directoryWalk) addEntry(ctx context.Context, entry directoryEntry, ance
 	if err := cmp.Or(manifest.ValidatePath(relativePath), err); err != nil {
 		return err
 	}
-	if isSymlink {
-		w.FollowedSymlinks = append(w.FollowedSymlinks, relativePath)
+	if err := w.addSymlink(entry); err != nil {
+		return err
 	}
 	switch {
 	case isDirectory && containsFile(ancestors, info):
@@ -218,6 +225,19 @@ func (w *directoryWalk) addEntry(ctx context.Context, entry directoryEntry, ance
 		}
 	}
 	return w.addFile(describeFile(relativePath, info, w.storageByDevice[device]))
+}
+
+// addSymlink lists entry if it is a symbolic link, whose name hides that of its target.
+func (w *directoryWalk) addSymlink(entry directoryEntry) error {
+	if !entry.isSymlink {
+		return nil
+	}
+	w.FollowedSymlinks = append(w.FollowedSymlinks, entry.relativePath)
+	targetPath, err := filepath.EvalSymlinks(w.root.resolvePath(entry.relativePath))
+	if unfinishedCheckpoint.MatchString(targetPath) && !w.options.AllowsIncomplete {
+		return fmt.Errorf("%w: %q links to %q, which %s", ErrIncomplete, entry.relativePath, targetPath, checkpointDefect)
+	}
+	return err
 }
 
 // statUncached is os.Stat after a refresh of the mount's attribute cache, which hides the writes of other machines.

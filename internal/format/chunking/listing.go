@@ -126,6 +126,11 @@ func listTree(ctx context.Context, tree fileTree, options ListOptions) (*Listing
 	return listing, nil
 }
 
+// HasStrippedDirectory reports whether the source is a single local file, or a selection below the root of its tree.
+func (l *Listing) HasStrippedDirectory() bool {
+	return l.strippedDirectory != "" && l.strippedDirectory != "."
+}
+
 func (l *Listing) countEntries() int { return len(l.files) + len(l.emptyDirectories) }
 
 // omitEntry reports whether the entry at entryPath is excluded or skipped, and records which.

@@ -1,7 +1,9 @@
 package chunking
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -76,6 +78,7 @@ func (r *Reader) Run(ctx context.Context) error {
 		duration time.Duration
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
+	var stallErr atomic.Pointer[error] // of the first read that has stalled
 	verifyBlock := func(hashed *block) {
 		if hashed.digestStep == nil {
 			r.finishBlock(hashed)
@@ -106,16 +109,21 @@ func (r *Reader) Run(ctx context.Context) error {
 			startNextRun, startTime := sync.OnceFunc(func() { close(nearlyRead) }), time.Now()
 			defer startNextRun()
 			defer func() { samples <- readSample{run[0].size, time.Since(startTime) / time.Duration(len(batch)*len(run))} }()
-			return r.readBatch(groupCtx, batch, startNextRun, verifyBlock)
+			err := r.readBatch(groupCtx, batch, startNextRun, verifyBlock)
+			if errors.Is(err, ErrStalled) {
+				stallErr.CompareAndSwap(nil, &err)
+			}
+			return err
 		})
 		if len(run) > runOverlapBlockCount {
 			<-nearlyRead
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	err := group.Wait()
+	if stalled := stallErr.Load(); stalled != nil && ctx.Err() != nil { // The other blocks have only waited for it.
+		return *stalled
 	}
-	return context.Cause(ctx)
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 func (s *segment) waitForWindow(ctx context.Context) error {

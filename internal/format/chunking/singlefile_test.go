@@ -2,6 +2,7 @@ package chunking
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -34,4 +35,19 @@ func TestSingleFileIsCheckedUnderItsWholePath(t *testing.T) {
 		return nil
 	}})
 	require.ErrorIs(t, err, errMockKey)
+}
+
+func TestExcludedSingleFileIsRefused(t *testing.T) {
+	_, err := ListDirectory(t.Context(), writeTree(t, map[string]string{"config": "x"})+"/config", ListOptions{Excludes: []string{"config"}})
+	require.ErrorContains(t, err, "is excluded")
+}
+
+func TestLocationResolvesTheParentOfALinkedWorkingDirectory(t *testing.T) {
+	directory, err := filepath.EvalSymlinks(writeTree(t, map[string]string{"real/work/file": "x", "real/source/model": "x", "source/other": "x"}))
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink("real/work", directory+"/link"))
+	t.Chdir(directory + "/link")
+	listing, err := ListDirectory(t.Context(), "../source", ListOptions{})
+	require.NoError(t, err)
+	require.Equal(t, directory+"/real/source", listing.Location)
 }

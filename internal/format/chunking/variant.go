@@ -29,6 +29,9 @@ func (l *Listing) SelectVariant(directory string, directories []string) (*Listin
 	if directory != "" && len(tree.sourcePaths) == 0 {
 		return nil, fmt.Errorf("--variant: %s has no directory %q with a file", l.tree, directory)
 	}
+	if unfinishedCheckpoint.MatchString(directory) && !l.options.AllowsIncomplete {
+		return nil, fmt.Errorf("%w: %q %s", ErrIncomplete, directory, checkpointDefect)
+	}
 	selected.tree = tree
 	slices.SortFunc(selected.files, func(a, b sourceFile) int {
 		return cmp.Or(cmp.Compare(b.version.size, a.version.size), cmp.Compare(a.path, b.path))

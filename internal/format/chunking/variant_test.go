@@ -46,3 +46,18 @@ func TestVariantRejectsAFileAtThePathOfACommonDirectory(t *testing.T) {
 	_, err := listing.SelectVariant("a", []string{"a"})
 	require.ErrorContains(t, err, `"lib" is a file`)
 }
+
+func TestUnfinishedCheckpointIsRefusedUnderAnotherName(t *testing.T) {
+	const name = "2000.orbax-checkpoint-tmp-17"
+	directory, listing := listVariantSource(t, "config", name+"/params")
+	_, err := listing.SelectVariant(name, []string{name})
+	require.ErrorIs(t, err, ErrIncomplete)
+	for _, target := range []string{name, name + "/params"} {
+		linked := t.TempDir()
+		require.NoError(t, os.Symlink(directory+"/"+target, linked+"/checkpoint"))
+		_, err = ListDirectory(t.Context(), linked, ListOptions{})
+		require.ErrorIs(t, err, ErrIncomplete, target)
+		_, err = ListDirectory(t.Context(), linked, ListOptions{AllowsIncomplete: true})
+		require.NoError(t, err, target)
+	}
+}

@@ -17,7 +17,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/support/wakeup"
@@ -61,12 +60,13 @@ func findTemporaryError(err error) *temporaryError {
 	}
 	_, lacksAttempts := errors.AsType[*retry.MaxAttemptsError](err)
 	_, lacksRetryQuota := errors.AsType[ratelimit.QuotaExceededError](err)
-	if !lacksAttempts && !lacksRetryQuota && !isTruncatedResponse(err) {
+	refusal := findS3Response(err)
+	if !lacksAttempts && !lacksRetryQuota && !isTruncatedResponse(err) && (refusal == nil || !isTemporaryStatus(refusal.StatusCode)) {
 		return nil
 	}
 	temporary := &temporaryError{cause: err, isStall: errors.Is(err, context.DeadlineExceeded)}
-	if refusal, isResponse := errors.AsType[*awshttp.ResponseError](err); isResponse && refusal.Response.Response != nil {
-		temporary.retryDelay = parseRetryDelay(refusal.Response.Header)
+	if refusal != nil {
+		temporary.retryDelay = parseRetryDelay(refusal.Header)
 	}
 	return temporary
 }

@@ -2,6 +2,7 @@ package remotesource
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"io"
 	"net/http"
@@ -68,4 +69,28 @@ func TestCancelledS3ReadNamesTheErrorThatTheSDKRetried(t *testing.T) {
 	err := chunking.TrackRetries(ctx, func(ctx context.Context) error { return bucket.ReadObject(ctx, testObject, 0, make([]byte, 1)) })
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorContains(t, err, "StatusCode: 500")
+}
+
+func TestTimeoutNamesTheFailedRangeWhileLaterOnesWaitForTheDigest(t *testing.T) {
+	const size, failingOffset = 32 << 20, 9 << 20
+	for range 5 {
+		synctest.Test(t, func(t *testing.T) {
+			bucket, digest := newSnapshot("hf://mock"), &chunking.ObjectDigest{Algorithm: crypto.SHA256}
+			require.NoError(t, bucket.addFile(chunking.Object{Key: "weights", Size: size, Digest: digest}, func(ctx context.Context, offset int64, data []byte) error {
+				return new(retrier).callDuringOutage(ctx, func() error {
+					if offset <= failingOffset && failingOffset < offset+int64(len(data)) {
+						return &temporaryError{cause: errors.New("HTTP 503")}
+					}
+					clear(data)
+					return nil
+				})
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			listing, err := chunking.ListBucket(ctx, bucket, chunking.ListOptions{})
+			require.NoError(t, err)
+			_, err = hashListing(ctx, listing)
+			require.Regexp(t, `"weights".*HTTP 503`, err)
+		})
+	}
 }

@@ -87,11 +87,31 @@ func openS3Bucket(ctx context.Context, source string) (*s3Bucket, error) {
 	return bucket, nil
 }
 
+// findS3Response returns the response with which the store has caused err, or nil.
+func findS3Response(err error) *http.Response {
+	if refusal, isResponse := errors.AsType[*awshttp.ResponseError](err); isResponse && refusal.Response.Response != nil && refusal.Response.StatusCode != 0 {
+		return refusal.Response.Response
+	}
+	return nil
+}
+
 // selectRegion makes a first request, and moves the client to the region that a refusal names.
 func (b *s3Bucket) selectRegion(ctx context.Context) error {
-	_, err := b.listPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1)})
-	if refusal, isResponse := errors.AsType[*awshttp.ResponseError](err); isResponse && refusal.Response.Response != nil {
-		if region := refusal.Response.Header.Get("X-Amz-Bucket-Region"); region != "" && region != b.client.Options().Region {
+	var err error
+	hasRefused := false
+	outageErr := b.callDuringOutage(ctx, func() error {
+		_, err = b.listPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1)})
+		refusal := findS3Response(err)
+		if hasRefused = hasRefused || refusal != nil && isTemporaryStatus(refusal.StatusCode); hasRefused && findTemporaryError(err) != nil {
+			return err
+		}
+		return nil // A store that has never answered is probably misnamed.
+	})
+	if outageErr != nil {
+		return outageErr
+	}
+	if refusal := findS3Response(err); refusal != nil {
+		if region := refusal.Header.Get("X-Amz-Bucket-Region"); region != "" && region != b.client.Options().Region {
 			b.client = s3.New(b.client.Options(), func(options *s3.Options) { options.Region = region })
 			return nil
 		}

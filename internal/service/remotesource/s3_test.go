@@ -257,3 +257,18 @@ func TestS3URLWithCredentialsIsRefusedUnprinted(t *testing.T) {
 	}
 	requireFailure(t, "s3://models/a@b/lr=1?", Options{}, "404")
 }
+
+func TestFirstRequestAndRareStatusesOutlastAnOutage(t *testing.T) {
+	addOutage := func(serve http.HandlerFunc) http.HandlerFunc {
+		var requestCount atomic.Int32
+		return func(writer http.ResponseWriter, request *http.Request) {
+			if statusCodes, index := []int{522, http.StatusRequestTimeout}, int(requestCount.Add(1)-1); index < len(statusCodes) {
+				writer.WriteHeader(statusCodes[index])
+			} else {
+				serve(writer, request)
+			}
+		}
+	}
+	bucket := openTestBucket(t, addOutage(newListingHandler("<KeyCount>0</KeyCount>")), addOutage(newObjectHandler(testContent, `"v1"`, "")))
+	require.NoError(t, bucket.ReadObject(t.Context(), testObject, 0, make([]byte, 1)))
+}
