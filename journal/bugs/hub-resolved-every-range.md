@@ -6,8 +6,10 @@
 
 **Cause.** The cached target came from a request with `Range`, and concurrent reads each requested their own.
 
-**Fix.** One read at a time resolves a target without `Range`. A temporary error of the target keeps it while the source makes progress.
+**Fix.** Once a target has been refused, one read at a time resolves a new one without `Range`. A temporary error of the target keeps it while the source makes progress.
 
-**Cost.** One response for each redirected file is closed unread.
+**Rejected.** Omitting `Range` from the first request too. A mirror without redirects then starts to send each whole file.
 
-**Tests.** `TestHubFileIsResolvedOnceWithoutARange`.
+**Cost.** Two requests for each file of such a hub, and one response that is closed unread.
+
+**Tests.** `TestHubThatSignsARangeIsAskedTwiceForAFile`.

@@ -39,7 +39,7 @@ type blob struct {
 
 	// redirectTarget is where url last led, or nil. It saves a round trip for each range, and a hub limits the rate of requests to url.
 	redirectTarget atomic.Pointer[url.URL]
-	// expectsRedirect is set if url is likely to lead to a server that accepts Range.
+	// expectsRedirect is set if url has last led to a server that accepts Range.
 	expectsRedirect atomic.Bool
 	resolveMutex    sync.Mutex
 	// headerWait is added to headerTimeout, in nanoseconds. A proxy may answer only once it has the whole blob, and may start again with each request.

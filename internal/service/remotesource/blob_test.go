@@ -12,20 +12,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHubFileIsResolvedOnceWithoutARange(t *testing.T) {
+func TestHubThatSignsARangeIsAskedTwiceForAFile(t *testing.T) {
 	var resolveCount atomic.Int64
-	contents := map[string]string{"weights": testWeights}
+	var signedRange atomic.Pointer[string]
+	contents := map[string]string{"weights": strings.Repeat(testWeights, 3)}
 	startHub(t, writeFiles(t, contents), func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if strings.Contains(request.URL.Path, "/resolve/") {
+		switch byteRange := request.Header.Get("Range"); {
+		case strings.Contains(request.URL.Path, "/resolve/"):
 			resolveCount.Add(1)
-			if request.Header.Get("Range") != "" {
-				resolveCount.Add(100) // The target would be valid for only that range.
-			}
+			signedRange.Store(&byteRange)
+		case request.URL.Path == "/content" && *signedRange.Load() != "" && *signedRange.Load() != byteRange:
+			writer.WriteHeader(http.StatusForbidden)
+			return
 		}
 		next.ServeHTTP(writer, request)
 	})
 	requireFiles(t, hubSource, Options{}, contents)
-	require.EqualValues(t, 1, resolveCount.Load())
+	require.EqualValues(t, 2, resolveCount.Load())
 }
 
 func TestDelayOfAHubOrATokenEndpointIsObeyed(t *testing.T) {

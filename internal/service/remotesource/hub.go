@@ -106,7 +106,6 @@ func (r hubRepository) listRevision(ctx context.Context, revision, selectedPath 
 			return fmt.Errorf("file %q: %w%s", entry.Path, err, r.client.credentialsHint)
 		}
 		content := &blob{client: r.client, size: entry.Size, url: r.client.origin.JoinPath(r.name, "resolve", commit.SHA, (&url.URL{Path: entry.Path}).EscapedPath())}
-		content.expectsRedirect.Store(entry.LFS != nil)
 		return files.addFile(chunking.Object{Key: key, Size: entry.Size, Digest: digest}, content.readRange)
 	})
 	if err == nil && len(files.files) == 0 {
