@@ -88,9 +88,9 @@ func openS3Bucket(ctx context.Context, source string) (*s3Bucket, error) {
 }
 
 // findS3Response returns the response with which the store has caused err, or nil.
-func findS3Response(err error) *http.Response {
+func findS3Response(err error) *smithyhttp.Response {
 	if refusal, isResponse := errors.AsType[*awshttp.ResponseError](err); isResponse && refusal.Response.Response != nil && refusal.Response.StatusCode != 0 {
-		return refusal.Response.Response
+		return refusal.Response
 	}
 	return nil
 }
