@@ -12,8 +12,8 @@ The quick start is `init`, start the nodes, `publish`, and the operator's direct
 1. `init` runs, the directory is copied to C, a tracker and a server start with empty disks, and a command runs with C.
 2. The same, but first the fleet runs with the original directory. Then the tracker and that server lose their disks, every other node is down, and a command runs with C.
 
-C, the flags, the disks and the messages are the same in both, and the time between the steps is arbitrary. The command must form the fleet in the first, so it does in the second.
-Only an input that survives the disks and differs between the two can separate them: a flag, or a second command. Both are therefore offered, and the quick start keeps this limit.
+C, the flags, the disks and the messages are the same in both, and the time between the steps is arbitrary. If the command forms the fleet in the first, it does in the second.
+Only an input that survives the disks and differs between the two can separate them: a flag, or a second command. So [a copy needs `trackers init`](bugs/copied-directory-formed-a-second-fleet.md), and only the original directory forms a fleet without it.
 
 ## Options
 
