@@ -15,25 +15,28 @@ func TestEmptiedMemberWithoutAFleetNameDoesNotRejoinItsGroup(t *testing.T) {
 	moved := f.trackers[2]
 	moved.Kill()
 	rebuildNodes(moved)
-	var output string
-	e2e.WaitUntil(t, "the tracker has caught up", func() bool {
-		result := f.runCommand(0, "releases", "--json", "--tracker", moved.address)
-		output = result.Stdout
-		return result.ExitCode == 0
-	})
+	f.waitForMembers(f.trackers...)
+	output := f.runCommand(0, "releases", "--json", "--tracker", moved.address).RequireSuccess(t).Stdout
 	knownissue.ExpectFailure(t, "without --fleet, an emptied tracker that was moved to a new fleet rejoins the group that lists its address", strings.Contains(output, `"v1"`))
 }
 
 func TestLostRecordOfAnUnknownCommandCausesNoFork(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, oneSite)
-	holder, others := f.agents[0], []*node{f.origins[0], f.agents[1], f.agents[2]}
-	killNodes(others...)
-	requireUnknown(t, f.runCommand(0, "limit", "--site-link", "1Gbit", "--json"))
+	f := startFleet(t, layout{siteCount: 3, trackerCount: 1, originCount: 1, agentsPerSite: 1, needsNamespaces: true})
+	holder := f.agents[0]
+	countOutages := func(agent *node) int { return strings.Count(agent.ReadStderr(), "tracker unreachable") }
+	previousCounts := []int{countOutages(f.agents[1]), countOutages(f.agents[2])}
+	killNodes(f.origins...)
+	f.isolateSites(0)
+	e2e.WaitUntil(t, "the other servers have closed their connections", func() bool {
+		return countOutages(f.agents[1]) > previousCounts[0] && countOutages(f.agents[2]) > previousCounts[1]
+	})
+	requireUnknown(t, f.runCommand(0, "limit", "--site-link", "1Gbit", "--json"), "only 1 of 3 servers")
 	killNodes(holder, f.trackers[0])
-	startNodes(others...)
+	f.healNetwork()
 	rebuildNodes(f.trackers...)
-	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
+	startNodes(f.origins...)
+	f.waitForMembers(f.trackers...)
 	f.publish(0, "v2").RequireSuccess(t)
 	startNodes(holder)
 	hasFork := false

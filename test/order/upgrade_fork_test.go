@@ -43,7 +43,7 @@ func TestRecoverySelectsASideOfAForkAfterTheFleetIsUpgraded(t *testing.T) {
 	status := u.runCommand(0, "status", "--json").RequireSuccess(t).Stdout
 	require.Contains(t, status, `"is_paused": false`)
 	require.Contains(t, status, `"cordoned_servers": []`)
-	require.Equal(t, "unlimited", parseLimits(u.runCommand(0, "limit").Stdout).siteLink)
+	require.Equal(t, "500 Mbit/s", parseLimits(u.runCommand(0, "limit").Stdout).siteLink, "the selected side has not changed that cap")
 	u.publish(0, "v2", "--wait").RequireSuccess(t)
 }
 

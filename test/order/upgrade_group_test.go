@@ -83,7 +83,7 @@ func TestTrackerGroupIsUpgradedWhileItRuns(t *testing.T) {
 		startNodes(upgraded)
 		upgraded.WaitForStderr("caught up")
 	}
-	f.runCommand(0, "resume").RequireSuccess(t) // the origins store it
+	requireUnknown(t, f.runCommand(0, "resume", "--json"), "may be running without it") // only the origins can store it
 	f.waitForStatus("unsupported payload type")
 	restartWith(f.trackers, f.agents[:2]...)
 	f.requireRecoveredFleetUpgraded()

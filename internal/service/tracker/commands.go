@@ -210,7 +210,6 @@ func (t *Tracker) confirmQuorum(ctx context.Context, committed *record.Record) (
 		return nil, t.newGroupError()
 	}
 	t.confirmDisk()
-	t.reconcileRequests.Notify() // The nodes learn that the group works.
 	return &trackerpb.SubmitResponse{IsCommitted: true}, nil
 }
 

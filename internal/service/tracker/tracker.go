@@ -238,7 +238,7 @@ func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 		for _, open := range t.listSessions() {
 			open.wake.Notify()
 		}
-		if len(t.unadmitted) > 0 || len(t.uploads) > 0 || !t.confirmation.hasRecord || t.confirmation.validAt.IsZero() {
+		if len(t.unadmitted) > 0 || len(t.uploads) > 0 || !t.confirmation.hasRecord || t.confirmation.validAt.IsZero() || !t.settings.GetIsGroupWorking() {
 			t.reconcileRequests.Notify()
 		}
 		t.mutex.Unlock()
