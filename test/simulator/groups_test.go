@@ -135,7 +135,20 @@ func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
 
 func TestEntryGroupThatCannotReachOtherSitesIsReplaced(t *testing.T) {
 	t.Parallel()
+	startFleet(t, 1, append([]string{`release.size = "400MiB"`}, splitSites...)...).requireEntryGroupReplacement()
+}
+
+func TestEntryGroupIsReplacedUnderACap(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, 1, append([]string{`release.size = "400MiB"`}, splitSites...)...)
+	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--site-link"}, Share: 1.5})
+	f.requireEntryGroupReplacement()
+}
+
+// requireEntryGroupReplacement completes a rollout while the first group of s2 reaches no other site.
+func (f testFleet) requireEntryGroupReplacement() {
+	t := f.t
+	t.Helper()
 	entryRacks := scheduler.ListGroups(f.fleet, "s2", f.options.Tuning.MaxGroupRackCount)[0].Racks
 	f.isDropped = func(c *connection, _ int) bool {
 		return c.ends[0].Site != c.ends[1].Site && (slices.Contains(entryRacks, c.ends[0].Location) || slices.Contains(entryRacks, c.ends[1].Location))

@@ -107,11 +107,16 @@ func (s *Scheduler) chooseEntryGroup(c *content, siblings []*groupContent) (entr
 func (s *Scheduler) checkEntryRole(c *content) {
 	const maxEntryTimeoutDoublings = 3
 	timeout, highestCount := s.Tuning.StallTimeout+s.Tuning.InitialLatency, s.entryStallCount
+	hasEntryFailure := HasCap(s.caps) && c.hasEntryFailure()
 	for _, state := range c.sites {
 		if s.isSibling(state.site) {
 			highestCount = max(highestCount, state.EntryStallCount)
-		} else {
-			timeout = max(timeout, tuning.ScaleDuration(state.site.link.latency, s.Tuning.LateFactor), state.site.link.pacedUntil.Sub(c.enteredAt)+s.Tuning.StallTimeout)
+			continue
+		}
+		timeout = max(timeout, tuning.ScaleDuration(state.site.link.latency, s.Tuning.LateFactor))
+		// Every lease advances pacedUntil, also without a cap, so failing ones would extend timeout without end.
+		if link := state.site.link; link.capBitsPerSecond > 0 && !hasEntryFailure {
+			timeout = max(timeout, link.pacedUntil.Sub(c.enteredAt)+s.Tuning.StallTimeout)
 		}
 	}
 	hasOtherSite := s.groupName != s.Self.Site && len(s.Fleet.ListSites()) > 1
@@ -122,6 +127,16 @@ func (s *Scheduler) checkEntryRole(c *content) {
 	case s.now.Sub(c.enteredAt) > timeout<<min(c.entryStallCount, maxEntryTimeoutDoublings):
 		c.enteredAt, c.entryStallCount, s.entryStallCount = s.now, c.entryStallCount+1, highestCount+1
 	}
+}
+
+// hasEntryFailure reports whether a lease from another site has failed since c.enteredAt.
+func (c *content) hasEntryFailure() bool {
+	return slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
+		return !remote.isSibling && slices.ContainsFunc(c.racks, func(state *rackContent) bool {
+			used := state.paths[supplier{site: remote.site}]
+			return used != nil && used.failedAt.After(c.enteredAt)
+		})
+	})
 }
 
 // recordEntry accounts for a completed import of c from group.
