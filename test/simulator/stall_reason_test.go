@@ -44,3 +44,19 @@ func TestDownloadFromARemoteOriginReportsThatItIsQueued(t *testing.T) {
 	}
 	require.Contains(t, reasons, "waiting for its turn behind other transfers")
 }
+
+func TestDownloadFromRackPeersReportsThatItIsQueued(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 1", `fleet.offline = ["s1-r1-03"]`, `channels.extra = { subscribers = ["*"], size_share = 0.8 }`)
+	f.runStep(scenario.Step{Action: "publish-channel", Release: "extra"})
+	f.completeFirstRollout()
+	f.runStep(scenario.Step{Action: "set-rate", Nodes: []string{"s1-r1-03"}, Share: 0.1})
+	f.runStep(scenario.Step{Action: "start"})
+	var reasons []string
+	for range 10 * time.Second / pollInterval {
+		f.advance(pollInterval)
+		reasons = append(reasons, f.explainStall("s1-r1-03"))
+		require.NotContains(t, reasons[len(reasons)-1], "no reachable peer")
+	}
+	require.Contains(t, reasons, "waiting for its turn behind other transfers")
+}

@@ -254,7 +254,7 @@ func (n *Node) ExplainStall(now time.Time, id ContentID) string {
 	if now.Sub(c.progressAt) < n.computeCapDelay(c) {
 		return "waiting for its turn under the bandwidth cap"
 	}
-	if slices.Contains(n.availableContents, uint64(id)) {
+	if slices.Contains(n.availableContents, uint64(id)) || n.hasWorkingNeighbor(c) {
 		return "waiting for its turn behind other transfers"
 	}
 	return fmt.Sprintf("no reachable peer holds the %d missing pieces", c.missingCount)
