@@ -116,3 +116,75 @@ func TestDirectImportsObeyCaps(t *testing.T) {
 		})
 	}
 }
+
+// startLateServersUnderCap completes a release on the running servers, caps the site links and starts the offline servers.
+func (f testFleet) startLateServersUnderCap() {
+	f.t.Helper()
+	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--site-link"}, Share: capShare})
+	f.runStep(scenario.Step{Action: "start", IsJoin: true, Nodes: f.Fleet.Offline})
+	f.advance(3 * time.Second)
+}
+
+func TestSiteLinkCapCoversSourcesBehindAHubWithoutNodes(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, "topology.sites = 5", "topology.racks_per_site = 1", `topology.site_graph = "star"`, `topology.origin = "s2"`, `fleet.offline = ["s5-*"]`)
+	f.runStep(scenario.Step{Action: "kill", Nodes: []string{"s1-*"}})
+	f.setMembership("s1-*")
+	f.publishVersion("v1")
+	f.waitForServers("s[15]-*")
+	f.startLateServersUnderCap()
+	f.requireRateAtCap(f.links["s1:s5"].in)
+}
+
+func TestSiteLinkCapCoversSeveralExportersAndImporters(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, "topology.sites = 8", "topology.racks_per_site = 1", `topology.origin = "s3"`, `fleet.offline = ["s[678]-*"]`,
+		`topology.site_links = ["s1:s2", "s1:s3", "s1:s4", "s1:s5", "s2:s6", "s2:s7", "s2:s8"]`, `channels.extra = { subscribers = ["s[3-8]-*"] }`)
+	f.runStep(scenario.Step{Action: "publish-channel", Release: "extra"})
+	f.advance(3 * capPeriod)
+	f.startLateServersUnderCap()
+	f.requireRateAtCap(f.links["s1:s2"].in)
+}
+
+func TestSiteLinkCapCoversSeparatedImportersOfASplitSite(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, "topology.sites = 4", "topology.rack_counts = [1, 13, 1, 1]", "topology.servers_per_rack = 1", `topology.site_graph = "star"`,
+		`topology.origin = "s2"`, `fleet.offline = ["s[34]-*"]`, `channels.extra = { subscribers = ["s[234]-*"] }`)
+	f.partitionServers("s3-*", "s4-*")
+	f.runStep(scenario.Step{Action: "publish-channel", Release: "extra"})
+	f.advance(3 * capPeriod)
+	f.getOrigin().kill()
+	f.startLateServersUnderCap()
+	f.requireRateAtCap(f.links["s1:s2"].out)
+}
+
+func TestCapsCoverBothSchedulersOfAPartitionedRack(t *testing.T) {
+	for flag, linkName := range map[string]string{"--rack-uplink": "s2-r1", "--site-link": "s1:s2"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, 1, "topology.rack_counts = [2, 1]", "topology.servers_per_rack = 4", `fleet.offline = ["s2-*"]`, `release.size = "100MiB"`)
+			f.completeFirstRollout()
+			f.runStep(scenario.Step{Action: "command", Args: []string{"limit", flag}, Share: capShare})
+			f.runStep(scenario.Step{Action: "start"})
+			f.advance(2 * time.Second)
+			isSeparated := func(end *server) bool { return scenario.MatchName([]string{"s1-r2-*", "s2-r1-0[34]"}, end.Name) }
+			f.isDropped = func(c *connection, _ int) bool { return isSeparated(c.ends[0]) != isSeparated(c.ends[1]) }
+			f.advance(2 * capPeriod)
+			f.requireRateAtCap(f.links[linkName].in)
+		})
+	}
+}
+
+func TestRackUsesItsWholeCapAfterServersExit(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 2", "topology.servers_per_rack = 4", `release.size = "100MiB"`)
+	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--rack-uplink"}, Share: capShare})
+	f.publishVersion("v1")
+	for _, machine := range f.servers {
+		if scenario.MatchName([]string{"s1-r2-0[234]"}, machine.Name) && !machine.node.IsScheduler() {
+			machine.kill()
+		}
+	}
+	f.advance(capPeriod)
+	f.requireRateAtCap(f.links["s1-r2"].in)
+}

@@ -138,3 +138,25 @@ func TestSchedulerAppliesCapsOfRecordsThatItLacks(t *testing.T) {
 	require.EqualValues(t, testCap, reportCap(6, testCap, "a3"), "a newer record that two members report")
 	require.Zero(t, reportCap(7, 0, "a2", "a3"), "a record that lifts the cap")
 }
+
+func TestPermitsForAnUnknownSourceAreCapped(t *testing.T) {
+	for name, test := range map[string]struct {
+		limits     Limits
+		otherNames []string
+	}{
+		"site link":                 {Limits{SiteLinkBitsPerSecond: testCap}, []string{"b1"}},
+		"link from an unknown site": {Limits{SiteLinkBitsPerSecond: testCap}, nil},
+		"rack egress":               {Limits{RackEgressBitsPerSecond: testCap}, nil},
+	} {
+		s := startScheduler(test.limits, test.otherNames...)
+		permitCount := 0
+		for range 10 * time.Second / tickInterval {
+			s.clock = s.clock.Add(tickInterval)
+			s.HandleReport(s.clock, "a1", &swarmpb.Report{PermitRequests: []*swarmpb.Permit{{Content: 1, Source: "unknown"}}})
+			for _, envelope := range s.Advance(s.clock, s.Tuning.MinTimeout) {
+				permitCount += len(envelope.Message.GetDirective().GetPermits())
+			}
+		}
+		require.InDelta(t, 10, permitCount, 1, name)
+	}
+}

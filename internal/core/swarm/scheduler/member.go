@@ -32,6 +32,7 @@ type member struct {
 	newImportCount    int // running imports of pieces that are new to the site
 
 	isResponsive    bool
+	hasExited       bool      // its connection closed while it was responsive, and it has not reported since
 	silentAt        time.Time // when it stops being responsive
 	announceAt      time.Time
 	failingPeers    []*member         // according to its latest report
@@ -71,6 +72,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 	if m == nil {
 		return
 	}
+	m.hasExited = false
 	entries := m.inventory.ApplyHave(have)
 	if !m.inventory.HasSnapshot() {
 		s.getDirective(m).NeedsSnapshot = true
@@ -216,6 +218,7 @@ func (s *Scheduler) suspendMember(m *member) {
 
 func (s *Scheduler) disconnectMember(m *member) {
 	if m.isResponsive {
+		m.hasExited = true
 		s.suspendMember(m)
 	}
 	s.cancelTransfers(func(t *transfer) bool { return t.importer == m || t.source == m })
@@ -262,6 +265,7 @@ func (s *Scheduler) getDirective(m *member) *swarmpb.Directive {
 
 func (s *Scheduler) flushDirectives() {
 	followerCount := -1
+	clear(s.workingPaths)
 	for _, m := range s.directed {
 		directive, interval := m.directive, s.chooseReportInterval(m)
 		// A member whose interval shrinks reports at once.

@@ -36,7 +36,7 @@ func (s *Scheduler) grantPermit(m *member) bool {
 	}
 	for index, permit := range m.permitRequests {
 		c, windows := s.contentsByID[permit.GetContent()], s.listSourceWindows(permit.GetSource())
-		if c == nil || !s.canChargeRoute(permit.GetSource()) || slices.ContainsFunc(windows, func(w *window) bool { return w.isAtCap(s.now) }) {
+		if c == nil || !s.canChargeRoute(permit.GetSource()) || isAnyAtCap(s.now, windows) {
 			continue
 		}
 		m.rack.ingress.chargeNewTransfer(s.now, c.pieceBytes)
@@ -75,14 +75,21 @@ func (s *Scheduler) canChargeRoute(sourceName string) bool {
 }
 
 // listSourceWindows returns the windows of the links from sourceName to this site's core.
+// A source that the membership lacks may be behind any of them.
 func (s *Scheduler) listSourceWindows(sourceName string) (windows []*window) {
 	if source := s.members[sourceName]; source != nil {
 		return []*window{&source.rack.egress}
 	}
-	if site := s.findRemoteGroup(sourceName); site != nil {
+	source, isKnown := s.Fleet.FindMember(sourceName)
+	if !isKnown {
+		windows = []*window{&s.unknownLink}
+		for _, site := range s.remoteGroups {
+			windows = append(windows, slices.DeleteFunc(site.listRouteWindows(), func(w *window) bool { return slices.Contains(windows, w) })...)
+		}
+	} else if site := s.findRemoteGroup(sourceName); site != nil {
 		windows = site.listRouteWindows()
 	}
-	if source, _ := s.Fleet.FindMember(sourceName); !source.IsCore() {
+	if !isKnown || !source.IsCore() {
 		windows = append(windows, &s.remoteEgress)
 	}
 	return windows

@@ -22,9 +22,10 @@ type remoteGroup struct {
 	baseLatency time.Duration // lowest of a transfer from it
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
 	firstHop                 *remoteGroup
-	importSources, importers []string // according to its latest update
-	bypassedContents         []uint64 // likewise
-	hasSpareCapacity         bool     // likewise
+	routeCaps                []*window // the Scheduler.linkCaps of all shortest routes from it
+	importSources, importers []string  // according to its latest update
+	bypassedContents         []uint64  // likewise
+	hasSpareCapacity         bool      // likewise
 
 	scheduler   string // "" if unknown
 	inventory   pieceset.Inventory
@@ -92,12 +93,12 @@ func (s *Scheduler) rebuildRemoteGroups() {
 	s.remoteGroups, s.groupsByRack = nil, map[topology.Location]*remoteGroup{}
 	for _, siteName := range s.Fleet.ListSites() {
 		for _, group := range ListGroups(s.Fleet, siteName, s.Tuning.MaxGroupRackCount) {
-			if group.Name == s.Self.Site || slices.Contains(group.Racks, s.Self.Location) {
+			if siteName == s.Self.Site && (group.Name == siteName || slices.Contains(group.Racks, s.Self.Location)) {
 				s.groupName = group.Name
 				continue
 			}
 			site := &remoteGroup{name: group.Name, siteName: siteName, connectedAt: s.now, link: new(s.newWindow(initialRackCount, s.Tuning.PathGain))}
-			if index := slices.IndexFunc(previous, func(other *remoteGroup) bool { return other.name == group.Name }); index >= 0 {
+			if index := slices.IndexFunc(previous, func(other *remoteGroup) bool { return other.siteName == siteName && other.name == group.Name }); index >= 0 {
 				site = previous[index]
 				previous = slices.Delete(previous, index, index+1)
 			}
@@ -126,13 +127,16 @@ func (s *Scheduler) rebuildRemoteGroups() {
 // listRouteWindows returns the windows of the route from site.
 func (site *remoteGroup) listRouteWindows() []*window {
 	if site.firstHop != nil {
-		return []*window{site.link, site.firstHop.link}
+		return append([]*window{site.link, site.firstHop.link}, site.routeCaps...)
 	}
-	return []*window{site.link}
+	return append([]*window{site.link}, site.routeCaps...)
 }
 
 // countFreeSlots returns how many more transfers the route from site admits.
 func (site *remoteGroup) countFreeSlots(now time.Time) int {
+	if isAnyAtCap(now, site.routeCaps) {
+		return 0
+	}
 	if site.firstHop != nil {
 		return min(site.link.countFreeSlots(now), site.firstHop.link.countFreeSlots(now))
 	}

@@ -80,6 +80,10 @@ type Scheduler struct {
 	permitQueue []*member // with permit requests, the least recently served first
 	// remoteEgress paces this site's share of the egress cap of the racks in other sites, for permits.
 	remoteEgress window
+	// unknownLink paces the permits for sources that Fleet lacks, whose site may be unknown too.
+	unknownLink window
+	// linkCaps pace the sum of this group's imports over each capped site link. They limit nothing else.
+	linkCaps map[directedLink]*window
 
 	caps            Limits // in force
 	entryStallCount uint32 // orders the groups of a site by their latest stall as its entry group
@@ -94,11 +98,13 @@ type Scheduler struct {
 	candidates pieceset.Candidates
 	directed   []*member // with a pending directive
 	outbox     []Envelope
+	// workingPaths caches isSupplierWorking during one flushDirectives.
+	workingPaths map[supplyPath]bool
 }
 
 // New returns a scheduler that announces itself in its first Advance.
 func New(now time.Time, config Config) *Scheduler {
-	s := &Scheduler{Config: config, startedAt: now, contentsByID: map[uint64]*content{}}
+	s := &Scheduler{Config: config, startedAt: now, contentsByID: map[uint64]*content{}, linkCaps: map[directedLink]*window{}, workingPaths: map[supplyPath]bool{}}
 	s.SetFleet(now, config.Fleet)
 	if predecessor := s.members[config.Predecessor]; predecessor != nil {
 		predecessor.silentAt = now

@@ -48,28 +48,42 @@ func (s *Scheduler) hasWorkingSupplier(c *content, h holder) bool {
 	if own == nil || h.Holding == nil {
 		return false
 	}
-	// Another content may take every retry of a failed path.
-	isWorking := func(from supplier) bool {
-		var succeededAt, failedAt time.Time
-		for _, other := range s.contents {
-			if state := other.findRack(h.rack); state != nil {
-				used := state.getPath(from)
-				if used.succeededAt.After(succeededAt) {
-					succeededAt = used.succeededAt
-				}
-				if used.failureCount > 1 && state.IsDownloading && used.failedAt.After(failedAt) {
-					failedAt = used.failedAt
-				}
-			}
-		}
-		return !failedAt.After(succeededAt)
-	}
 	return slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
 		// The site does not need a piece that another of its racks is importing.
 		hasUsefulSeed := remote.HasSeed && (!remote.IsSeedExhausted || h.lacksAnyOf(c.advertised.Pieces))
-		return isWorking(supplier{site: remote.site}) && (hasUsefulSeed || h.lacksAnyOf(remote.Pieces))
+		return s.isSupplierWorking(h.rack, supplier{site: remote.site}) && (hasUsefulSeed || h.lacksAnyOf(remote.Pieces))
 	}) || slices.ContainsFunc(c.racks, func(state *rackContent) bool {
-		return state != own && isWorking(supplier{rack: state.rack}) &&
+		return state != own && s.isSupplierWorking(h.rack, supplier{rack: state.rack}) &&
 			slices.ContainsFunc(state.sources, func(source holder) bool { return h.lacksAnyOf(source.Pieces) })
 	})
+}
+
+// A supplyPath is the path from one supplier to one rack.
+type supplyPath struct {
+	from supplier
+	to   *rack
+}
+
+// isSupplierWorking reports whether a transfer on the path has succeeded since its latest repeated failure.
+// It visits every content, since one may take every retry of a failed path, and so caches its result.
+func (s *Scheduler) isSupplierWorking(to *rack, from supplier) bool {
+	isWorking, isCached := s.workingPaths[supplyPath{from, to}]
+	if isCached {
+		return isWorking
+	}
+	var succeededAt, failedAt time.Time
+	for _, c := range s.contents {
+		if state := c.findRack(to); state != nil {
+			used := state.getPath(from)
+			if used.succeededAt.After(succeededAt) {
+				succeededAt = used.succeededAt
+			}
+			if used.failureCount > 1 && state.IsDownloading && used.failedAt.After(failedAt) {
+				failedAt = used.failedAt
+			}
+		}
+	}
+	isWorking = !failedAt.After(succeededAt)
+	s.workingPaths[supplyPath{from, to}] = isWorking
+	return isWorking
 }

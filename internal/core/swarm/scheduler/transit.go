@@ -16,7 +16,7 @@ func (s *Scheduler) sharesLinkCaps() bool {
 	return s.caps.SiteLinkBitsPerSecond > 0 && (len(s.Fleet.ListSiteLinks()) > 0 || s.groupName != s.Self.Site)
 }
 
-// listImportSources returns the sites from which this one is importing, if the others need to know.
+// listImportSources returns the groups of other sites from which this one is importing, if the others need to know.
 func (s *Scheduler) listImportSources() (names []string) {
 	for _, site := range s.remoteGroups {
 		if s.sharesLinkCaps() && site.siteName != s.Self.Site && (site.link.transferCount > 0 || s.now.Sub(site.link.pacedUntil) < importHoldTime) {
@@ -26,10 +26,10 @@ func (s *Scheduler) listImportSources() (names []string) {
 	return names
 }
 
-// listImporters returns the sites that say that they are importing from this one.
+// listImporters returns the groups that say that they are importing from this one.
 func (s *Scheduler) listImporters() (names []string) {
 	for _, site := range s.remoteGroups {
-		if slices.Contains(site.importSources, s.Self.Site) {
+		if slices.Contains(site.importSources, s.groupName) {
 			names = append(names, site.name)
 		}
 	}
@@ -51,10 +51,18 @@ func (s *Scheduler) divideLinkCaps() {
 		}
 	}
 	for _, site := range s.remoteGroups {
-		site.link.otherImporterCount = 0
+		site.link.otherImporterCount, site.routeCaps = 0, nil
+		// The order of routeCaps has no effect: a transfer is charged to all, and waits for all.
 		for link := range s.collectRouteLinks(s.Self.Site, site.siteName) {
 			site.link.otherImporterCount = max(site.link.otherImporterCount, importerCounts[link])
+			if s.linkCaps[link] == nil {
+				s.linkCaps[link] = new(s.newWindow(MaxWindow, 1))
+			}
+			site.routeCaps = append(site.routeCaps, s.linkCaps[link])
 		}
+	}
+	for link, w := range s.linkCaps {
+		w.otherImporterCount = importerCounts[link]
 	}
 }
 
