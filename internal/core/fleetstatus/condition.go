@@ -53,7 +53,7 @@ func (r *Rollout) findFault() Condition {
 	})
 	// A reachable server stays broken after clear-halt, and one with an invalid manifest never completes its download.
 	failed := r.ListServers(func(server *Node) bool {
-		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && server.cannotDownload(r.Release)
+		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && !server.awaitsVariant && server.cannotDownload(r.Release)
 		hasRevertFailed := server.Phase == PhaseSkipped && server.IsSwitched
 		return slices.Contains([]Phase{PhaseFailed, PhaseLost, PhaseSilent, PhaseUnhealthy}, server.Phase) || hasRevertFailed || server.IsDuplicate ||
 			server.Source.UnreachableReason == ReasonFirstVersion || server.Source.IsReachable && isBroken
@@ -98,7 +98,7 @@ func (r *Rollout) isWaitingForPublisher() bool {
 	}
 	return r.Role == RoleUpload && r.BytesPerSecond == 0 && uploadedBytes >= 0 &&
 		!slices.ContainsFunc(r.Servers, func(server *Node) bool {
-			return server.Phase == PhaseDownloading && server.VerifiedBytes < uploadedBytes
+			return server.Phase == PhaseDownloading && !server.awaitsVariant && server.VerifiedBytes < uploadedBytes
 		})
 }
 

@@ -112,6 +112,8 @@ type Node struct {
 	isSelected bool
 	// isDeferred is set while the node downloads another release of the channel first.
 	isDeferred bool
+	// awaitsVariant is set if the release is an upload, which lists only its variants so far, and the server selects none of those.
+	awaitsVariant bool
 }
 
 // GetFraction returns the verified share of the release, from 0 to 1.
@@ -169,7 +171,12 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	if release != nil {
 		content := source.ResolveVariant(release)
 		node.describeDownload(content, FindRolledBackRelease(channel, release) != nil)
-		node.describeVariant(content)
+		if node.awaitsVariant = content.IsUnresolved() && !source.IsOrigin && GetRole(channel, release) == RoleUpload; node.awaitsVariant {
+			node.State, node.Phase, node.Reason, node.Delay = StateDownloading, PhaseDownloading, "", ""
+			node.TotalBytes, node.VerifiedBytes, node.BytesPerSecond, node.IsHeld = 0, 0, 0, false
+		} else {
+			node.describeVariant(content)
+		}
 		if !source.IsOrigin && (release == channel.Active || release == channel.SelectRelease(source.Member)) {
 			c.describeActivation(node)
 		} else if !source.IsOrigin {

@@ -182,7 +182,7 @@ func (r *Rollout) findStragglers() {
 	medianFraction := computeMedianFraction(r.Servers)
 	for _, node := range slices.Concat(r.Origins, r.Servers) {
 		switch lag := medianFraction - node.GetFraction(); {
-		case node.IsCordoned, node.IsInLaterStep && node.State == StateStaged && node.Source.Report.Reason == "":
+		case node.IsCordoned, node.awaitsVariant && node.Reason == "", node.IsInLaterStep && node.State == StateStaged && node.Source.Report.Reason == "":
 			continue
 		case node.Reason != "":
 			node.Explanation = node.Reason

@@ -196,3 +196,14 @@ func TestLargestReportIsAccepted(t *testing.T) {
 	})
 	require.NoError(t, fleetstatus.ValidateDetails(details))
 }
+
+func TestServerWhoseVariantIsNotUploadedYetHasNotFailed(t *testing.T) {
+	upload := v1.WithVariants([]record.Release{{Variant: "gpu=a100", ManifestDigest: v1.ManifestDigest, SizeBytes: fixture.ReleaseSize}})
+	for expected, channel := range map[fleetstatus.ConditionKind]record.Channel{
+		fleetstatus.ConditionUploading: {Publications: fixture.ListPublications(&upload)}, fleetstatus.ConditionFailed: {Active: &upload},
+	} {
+		status := fixture.NewSnapshot(channel, fixture.NewServer("unmatched")).DescribeRollout(record.DefaultChannel, &upload)
+		require.Equal(t, expected, status.Condition.Kind)
+		require.Equal(t, expected == fleetstatus.ConditionFailed, status.Servers[0].State == fleetstatus.StateFailed)
+	}
+}
