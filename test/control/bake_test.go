@@ -103,3 +103,24 @@ func TestPendingRetryDefersTheRollbackOfAPlan(t *testing.T) {
 	w.servers[0].startProcess()
 	w.requireSuccess("v2")
 }
+
+func TestPlanThatLosesItsStepsDuringABakeWaitsForEveryServer(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 1)
+	w.deployUntilBaking(newRackPlan())
+	delete(w.plans, "v2")
+	w.requireCommit(record.ActionActivate, func(next *edit) { next.Plan = &record.Plan{ReleasePosition: next.Active.Position} })
+	w.waitForResult("v2")
+	require.Len(t, w.loadTimes["v2"], 2)
+}
+
+func TestServersOfEarlierStepsFinishNoLaterOne(t *testing.T) {
+	w := newWorld(t, 1, nil, 3, 2)
+	w.servers[3].stopProcess()
+	w.servers[4].stopProcess()
+	w.deployUntilBaking(newRackPlan())
+	w.runFor(2 * quiescenceTime)
+	require.Equal(t, []any{rollout.ResultNone, 2}, []any{w.findRollout("v2").Result, w.findRollout("v2").MissingCount})
+	w.servers[3].startProcess()
+	w.requireSuccess("v2")
+	require.GreaterOrEqual(t, w.now-w.servers[3].servedSince, newRackPlan().BakeDuration)
+}

@@ -70,3 +70,39 @@ func TestEmptiedCanaryReturnsToTheReleaseOfItsPlan(t *testing.T) {
 	require.Equal(t, []string{"v2", "v1"}, []string{canary.machine.LastGood.Name, w.findServer("r1-1").servedName})
 	require.Empty(t, w.listFailedNames("v2"))
 }
+
+func TestLateFailureRollsNothingBackAfterTheTrackersLoseASuccess(t *testing.T) {
+	w := newWorld(t, 1, nil, 2, 1)
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newRackPlan()))
+	w.requireSuccess("v2")
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r1-1"}
+	w.addServer("r1", 1, nil)
+	w.runFor(time.Minute)
+	for _, each := range w.servers[:3] {
+		each.side = 1
+	}
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	w.runFor(quiescenceTime)
+	w.servers[0].side = 0
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestPlanKeepsItsStepAfterTheTrackersLoseTheirDisks(t *testing.T) {
+	for name, retireCanary := range map[string]func(*world){
+		"cordoned":  func(w *world) { w.requireCommit(record.ActionCordon, w.cordonServers("r0-0")) },
+		"removed":   func(w *world) { w.servers[0].isEphemeral = true; w.servers[0].stopProcess() },
+		"unhealthy": func(w *world) { w.servers[0].servedName = "" },
+	} {
+		w, plan := newWorld(t, 1, nil, 3, 3, 3), newPlan(true)
+		plan.MaxFailureCount = 1
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+		w.waitUntil("the second bake", func() bool { return len(w.loadTimes["v2"]) == 3 })
+		retireCanary(w)
+		w.runFor(5 * time.Second)
+		w.servers[1].side, w.servers[2].side = 1, 1
+		w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+		w.runFor(20 * time.Second)
+		w.servers[1].side, w.servers[2].side = 0, 0
+		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), name)
+	}
+}

@@ -189,6 +189,8 @@ func TestPlanWhoseStepHasLostItsServersIsStalled(t *testing.T) {
 	t.Parallel()
 	fleet := startHookedFleet(t, 2, "--ephemeral")
 	fleet.deployRelease("succeeded", "v1", WriteRelease(t, 1, smallSize), "--step", "server=agent-1", "--bake", "1h", "--wait=false")
+	// An exit during the activation would be a failure.
+	WaitUntil(t, "the bake begins", func() bool { return strings.Contains(fleet.Run("status").Stdout, "is baking") })
 	fleet.Agents[0].Stop()
 	WaitUntil(t, "status names the step", func() bool {
 		return strings.Contains(fleet.Run("status").Stdout, "stalled: step 1 of 2 (agent-1) has no reachable server")

@@ -189,6 +189,7 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 			next.ApproveRecovery(authority)
 		}
 		if len(heads) == 1 {
+			next.SelectedHistoryID = 0
 			return nil
 		}
 		keepRestrictions(next, selected, heads, options.records)

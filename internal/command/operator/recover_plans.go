@@ -35,12 +35,22 @@ func (e planEvidence) hasRolledBack(channelName string, release *record.Release)
 }
 
 // applyRollbacks returns copies of heads whose states have the rollbacks that their plans are known to have started.
+// A plan that has succeeded in its own history loses its consent instead, so that the rollback of another side undoes nothing.
 func (e planEvidence) applyRollbacks(heads []*record.Record) (resolved []*record.Record) {
 	for _, head := range heads {
 		copied := *head
 		copied.State = head.State.Clone()
 		for name, channel := range copied.State.Channels {
-			if channel.GetPlanRollback() != nil && e.hasRolledBack(name, channel.Active) {
+			hasSucceeded := func(snapshot *fleetstatus.Snapshot) bool {
+				return snapshot.State.Trackers.ID == head.State.Trackers.ID && snapshot.HasRolloutSucceeded(name, channel.Active.Position) &&
+					snapshot.Controller.Channels[name].RollbackPosition != channel.GetPlanRollback().Position
+			}
+			switch {
+			case channel.GetPlanRollback() == nil || !e.hasRolledBack(name, channel.Active):
+			case slices.ContainsFunc(e, hasSucceeded):
+				channel.Plan = new(*channel.Plan)
+				channel.Plan.RollsBack, copied.State.Channels[name] = false, channel
+			default:
 				copied.State.ActionChannel = name
 				edit := &channelEdit{Channel: channel, next: &copied.State}
 				edit.addPlanRollback()

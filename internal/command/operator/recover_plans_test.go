@@ -65,3 +65,44 @@ func TestRecoveryActivatesAnUnprovenReleaseOnlyUnderItsPlan(t *testing.T) {
 	require.Empty(t, evidence.listPossibleRollbacks(deployed))
 	require.NoError(t, evidence.checkReleaseChoices(heads, other, []string{"v3"}))
 }
+
+func TestRollbackOfAnotherHistoryUndoesNoSuccess(t *testing.T) {
+	signer, deployed, _ := newPlannedFork(t)
+	channel, cutOff := deployed.State.GetChannel(record.DefaultChannel), *signer.applyChanges(deployed, setLimits(record.Limits{SiteLinkBitsPerSecond: 1e9}))
+	deployed = signer.applyChanges(deployed, setLimits(record.Limits{RackIngressBitsPerSecond: 1e9}))
+	cutOff.State.Trackers.ID++
+	own := &fleetstatus.Snapshot{State: deployed.State}
+	fixture.EditRollout(own, channel.Active).Result = rollout.ResultSucceeded
+	other := &fleetstatus.Snapshot{State: cutOff.State, Controller: rollout.State{Channels: map[string]rollout.Channel{record.DefaultChannel: {RollbackPosition: channel.GetPlanRollback().Position}}}}
+	heads := planEvidence{own, other}.applyRollbacks([]*record.Record{deployed, &cutOff})
+	require.Equal(t, "v1", heads[1].State.GetChannel(record.DefaultChannel).Active.Name)
+	recovered := signer.recoverHistories(heads[0], heads[1]).State.GetChannel(record.DefaultChannel)
+	require.Equal(t, "v3", recovered.Active.Name)
+	require.Positive(t, recovered.Active.Position.Compare(channel.GetPlanRollback().Position))
+	require.Nil(t, recovered.GetPlanRollback())
+}
+
+func TestRecoveryMovesTheFallbackAboveTheDiscardedReleases(t *testing.T) {
+	signer, deployed, other := newPlannedFork(t)
+	other = signer.applyChanges(other, commitTo(record.DefaultChannel, "v4", false), commitTo(record.DefaultChannel, "v5", false))
+	published := signer.applyChanges(deployed, editChannel(record.DefaultChannel, func(channel *channelEdit) error {
+		channel.AddPastRollout(record.PastRollout{Release: *channel.Plan.Fallback, IsGood: true})
+		channel.Plan = nil
+		return nil
+	}))
+	for _, selected := range []*record.Record{deployed, published} {
+		recovery := signer.recoverHistories(selected, other).State
+		recovered := recovery.GetChannel(record.DefaultChannel)
+		fallback := rollout.GetFallback(recovered)
+		require.Equal(t, "v1", fallback.Name)
+		require.Positive(t, fallback.Position.Compare(other.State.Position))
+		require.Negative(t, fallback.Position.Compare(recovered.Active.Position))
+	}
+}
+
+func TestDiscardedReleasesAreRetainedLikeStagedOnes(t *testing.T) {
+	signer, deployed, other := newPlannedFork(t)
+	recovered := signer.recoverHistories(deployed, other).State.GetChannel(record.DefaultChannel)
+	require.False(t, findRecent(recovered, "v1").IsOnlyStaged)
+	require.True(t, findRecent(recovered, "v2").IsOnlyStaged)
+}

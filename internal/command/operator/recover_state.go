@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -16,7 +17,7 @@ const movedNonceStep = 2
 // heads it takes only revocations, releases and their names. releases are as in RecoveryOptions. It performs no I/O.
 func discardHistories(next *record.State, selected *record.Record, heads []*record.Record, releases []string) error {
 	next.Lineage, next.SelectedHistoryID = record.NewLineage(heads...), selected.GetHistoryID()
-	next.Position.Nonce = max(next.Position.Nonce, movedNonceStep*(record.MaxEarlierCanaryCount+1))
+	next.Position.Nonce = max(next.Position.Nonce, movedNonceStep*(record.MaxEarlierCanaryCount+2))
 	discarded, revokedSerials := slices.DeleteFunc(slices.Clone(heads), func(head *record.Record) bool { return head == selected }), selected.RevokedSerials
 	for _, head := range discarded {
 		next.Names = next.Names.Merge(head.State.Names)
@@ -89,8 +90,9 @@ func (c *channelEdit) discardVersions(versions []record.Channel, selectedNames r
 	c.Recent = nil
 	for _, release := range append(listTargets(c.Channel), releases...) {
 		if findRecent(c.Channel, release.Name) == nil {
+			// What only a discarded history has activated displaces no rollback release of the selected one.
 			release.IsOnlyStaged = !isNamed(c.Active, release.Name) &&
-				!slices.ContainsFunc(releases, func(other record.Release) bool { return other.Name == release.Name && !other.IsOnlyStaged })
+				!slices.ContainsFunc(own.Recent, func(other record.Release) bool { return other.Name == release.Name && !other.IsOnlyStaged })
 			c.Recent = append(c.Recent, release)
 		}
 	}
@@ -175,6 +177,18 @@ func (c *channelEdit) moveReleasesAbove(lastActivation record.Position) {
 	if plan != nil {
 		c.Plan = new(*plan)
 		c.Plan.ReleasePosition = c.Active.Position
+	}
+	// A step or a halt may withhold the active release from a server with a discarded one.
+	fallback := rollout.GetFallback(c.Channel)
+	if fallback == nil {
+		return
+	}
+	moved := moveRelease(*fallback)
+	moved.IsRollback = false // Only a rollback that is still in effect passes a pause.
+	if plan != nil {
+		c.Plan.Fallback = moved
+	} else if index := slices.IndexFunc(c.PastRollouts, func(past record.PastRollout) bool { return past.Release.Position == fallback.Position }); index >= 0 && c.PastRollouts[index].IsGood {
+		c.AddPastRollout(record.PastRollout{Release: *moved, Outcome: c.PastRollouts[index].Outcome, IsGood: true})
 	}
 }
 

@@ -95,8 +95,14 @@ func (o *Operator) findReleaseIn(ctx context.Context, channel record.Channel, na
 	if err != nil {
 		return nil, err
 	}
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	binding, _ := head.Newest.GetState().Names.FindBinding(o.channel, name)
 	for _, stored := range slices.Backward(history) {
-		if release := findRecent(stored.State.GetChannel(o.channel), name); release != nil {
+		// A discarded history may have given the name to other files.
+		if release := findRecent(stored.State.GetChannel(o.channel), name); release != nil && (!binding.HasContent() || binding.Matches(*release)) {
 			return release, nil
 		}
 	}

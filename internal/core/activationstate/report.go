@@ -36,6 +36,7 @@ func (v *View) GetReport() fleetstatus.ChannelReport {
 		report.ActivePosition, report.IsConfirmed = record.Position{}, false
 		report.Reason = strings.TrimSuffix(v.explainWrongVariant()+"; "+report.Reason, "; ")
 	}
+	report.IsConfirmedWithoutPlan = report.IsConfirmed && v.ConfirmedPlanPosition != v.Current.Position
 	for _, past := range slices.Backward(v.Channel.PastRollouts) {
 		if past.Outcome == string(fleetstatus.OutcomeUnknown) && slices.Contains(v.survivedPositions[:], past.Release.Position) {
 			report.SurvivedPosition = past.Release.Position

@@ -66,7 +66,9 @@ func (r *Replica) hasOutdatedMember() bool {
 // awaitsContribution reports whether the member at address is in the cluster, or about to join it, and has not contributed.
 func (r *Replica) awaitsContribution(address string) bool {
 	known := r.findPeer(address)
-	isExpected := r.cluster.log.voterIDs[address] == r.voterID || known != nil && (known.status.GetClusterId() == r.cluster.id || r.canJoin(known))
+	// The last status of a member of a recovered group may precede the recovery, and only it may have the selected history's state.
+	isRecovered := r.GetNewest().GetState().Action == record.ActionRecoverGroup
+	isExpected := r.cluster.log.voterIDs[address] == r.voterID || known != nil && (isRecovered || known.status.GetClusterId() == r.cluster.id || r.canJoin(known))
 	return isExpected && r.now.Sub(r.controller.leaderSince) < contributionTimeout && r.cluster.log.controller.AwaitsContribution(address)
 }
 
@@ -99,7 +101,9 @@ func (r *Replica) contributeControllerState() {
 	}
 	for _, address := range r.ListAddresses() {
 		if (r.cluster.log.voterIDs[address] == r.voterID || r.ownAddresses[address]) && r.cluster.log.controller.AwaitsContribution(address) {
-			r.controller.contributedAt = r.now
+			if r.controller.contributedAt = r.now; r.GetNewest().GetState().HasDiscarded(r.controller.state.RecordPosition) {
+				r.controller.state.Version = min(r.controller.state.Version, 1) // Any state of the selected history supersedes it.
+			}
 			r.proposeControllerEntry(rollout.NewContribution(address, r.controller.state))
 		}
 	}

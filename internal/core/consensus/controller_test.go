@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
 )
 
 func (w *world) waitForControllerLeader() (leader *simulatedTracker) {
@@ -35,6 +36,26 @@ func TestControllerStartsFromTheNewestStateOfAnyMember(t *testing.T) {
 		w.trackers[holderIndex].replica.controller.state = rollout.State{Version: 7}
 		require.Equal(t, uint64(7), w.waitForControllerLeader().replica.GetControllerView().Log.State.Version, "held by tracker %d", holderIndex)
 	}
+}
+
+func TestControllerStartsFromAStateOfTheSelectedHistory(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	selected, addresses := w.getNewestCommitted(), listAddresses(w.trackers)
+	discarded := w.signRecord(selected, record.ActionRecoverGroup, addresses[2:])
+	recovery := w.signRecord(discarded, record.ActionRecoverGroup, addresses, selected)
+	recovery.State.SelectedHistoryID = selected.GetHistoryID()
+	for index, tracker := range w.trackers {
+		for _, signed := range []*record.Record{discarded, recovery} {
+			_, err := tracker.ledger.Accept(signed.Envelope)
+			require.NoError(t, err)
+		}
+		w.startTracker(tracker)
+		tracker.replica.controller.state = rollout.State{Version: 9, RecordPosition: discarded.State.Position}
+		if index == 1 {
+			tracker.replica.controller.state = rollout.State{Version: 7, RecordPosition: selected.State.Position}
+		}
+	}
+	require.Equal(t, selected.State.Position, w.waitForControllerLeader().replica.GetControllerView().Log.State.RecordPosition)
 }
 
 func TestControllerStateOutlastsItsCluster(t *testing.T) {

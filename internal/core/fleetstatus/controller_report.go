@@ -16,7 +16,7 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 		IsLoaded: c.ActiveRelease != "" && (c.HookState == HookNone || c.HookState == HookSucceeded),
 		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsRetryAfterRepair: c.IsRetryAfterRepair,
 		FailedPosition: c.FailedPosition, FailedName: c.FailedRelease, FailureCause: c.Reason, FailureRecordPosition: c.FailureRecordPosition,
-		Fault: c.Fault, FaultRecordPosition: c.FaultRecordPosition, IsConfirmed: c.IsConfirmed,
+		Fault: c.Fault, FaultRecordPosition: c.FaultRecordPosition, IsConfirmed: c.IsConfirmed, IsConfirmedWithoutPlan: c.IsConfirmedWithoutPlan,
 		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures,
 		PredatesController: c.PredatesController, IsHookRunning: c.HookState == HookRunning,
 	}

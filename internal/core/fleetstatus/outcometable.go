@@ -98,7 +98,12 @@ func collectPastRollouts(channel record.Channel, records []*record.Record, chann
 func listActivated(channel record.Channel, records []*record.Record, channelName string) []*record.Release {
 	releases := []*record.Release{channel.Active}
 	for _, past := range channel.PastRollouts {
-		releases = append(releases, &past.Release)
+		// A recovery repeats the last good rollout at a higher position, which is no activation.
+		if !slices.ContainsFunc(channel.PastRollouts, func(other record.PastRollout) bool {
+			return other.Release.Position == past.Release.ContinuedPosition && other.Release.SelectedPosition == past.Release.SelectedPosition
+		}) {
+			releases = append(releases, &past.Release)
+		}
 	}
 	for _, signed := range records {
 		releases = append(releases, signed.State.GetChannel(channelName).Active)

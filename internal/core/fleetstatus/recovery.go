@@ -9,11 +9,17 @@ import (
 // Positions do not order the commands of two histories. The stored records include those of a
 // history that "trackers recover --release" has rejected, whose rollbacks withdraw nothing that only the chosen one has.
 
-// findRejectedRollouts returns the positions of the rollbacks that the recoveries in records have
+// findRejectedRollouts returns the positions of the discarded rollouts, of the rollbacks that the recoveries in records have
 // rejected, and of the rollouts that those withdraw in their own history. records are in ascending order.
 func findRejectedRollouts(records []*record.Record, channelName string) map[record.Position]bool {
 	isRejected := map[record.Position]bool{}
 	for index, recovery := range records {
+		if selectedID := recovery.State.SelectedHistoryID; recovery.State.Action == record.ActionRecoverGroup && selectedID != 0 &&
+			selectedID != findPreviousState(records, index).SelectedHistoryID {
+			for _, position := range listDiscardedPositions(listAncestors(records[:index], recovery), recovery, channelName) {
+				isRejected[position] = true
+			}
+		}
 		chosen := recovery.State.GetChannel(channelName).Active
 		if recovery.State.Action != record.ActionRecoverGroup || chosen == nil || chosen.SelectedPosition != recovery.State.Position {
 			continue
@@ -39,6 +45,31 @@ func findRejectedRollouts(records []*record.Record, channelName string) map[reco
 		}
 	}
 	return isRejected
+}
+
+// listDiscardedPositions returns the positions of the rollouts that only the histories which recovery has discarded have, and of those that their rollbacks
+// withdraw. merged are the ancestors of recovery. If they lack the selected head, only the rollouts that recovery names count as selected.
+func listDiscardedPositions(merged []*record.Record, recovery *record.Record, channelName string) (positions []record.Position) {
+	var selected []*record.Record
+	for _, head := range merged {
+		if head.GetHistoryID() == recovery.State.SelectedHistoryID {
+			selected = listAncestors(merged, head)
+		}
+	}
+	channel, isSelected := recovery.State.GetChannel(channelName), map[record.Position]bool{}
+	for _, release := range listActivated(channel, selected, channelName) {
+		isSelected[release.Position], isSelected[release.ContinuedPosition] = true, true
+	}
+	for _, signed := range merged {
+		active := signed.State.GetChannel(channelName).Active
+		if active == nil || isSelected[active.Position] {
+			continue
+		}
+		if positions = append(positions, active.Position); signed.State.Action == record.ActionRollback && signed.State.ActionChannel == channelName {
+			positions = append(positions, listWithdrawnPositions(listAncestors(merged, signed), channelName)...)
+		}
+	}
+	return positions
 }
 
 // listAncestors returns those of records from which one of heads descends, which includes the heads.

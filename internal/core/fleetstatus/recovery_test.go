@@ -134,3 +134,15 @@ func TestRevertedServerHasFailedOnAContinuedRelease(t *testing.T) {
 	report.FailedPosition = active.Position
 	require.Equal(t, fleetstatus.PhaseFailed, snapshot.DescribeNode(&snapshot.Nodes[0], record.DefaultChannel, active).Phase)
 }
+
+func TestReleaseOfADiscardedHistoryIsNoRollbackTarget(t *testing.T) {
+	for _, isHeadStored := range []bool{true, false} {
+		h, common := newCommonHistory()
+		selected := h.addRecord(record.ActionLimit, nil, h.addRecord(record.ActionPublish, v3, common))
+		discarded := h.addRecord(record.ActionPublish, &record.Release{Name: "discarded", ManifestDigest: v2.ManifestDigest}, h.addRecord(record.ActionRecoverGroup, nil, common))
+		recovery := h.addRecord(record.ActionRecoverGroup, nil, selected, discarded)
+		recovery.State.SelectedHistoryID = selected.GetHistoryID()
+		h.records = slices.DeleteFunc(h.records, func(stored *record.Record) bool { return stored == selected && !isHeadStored })
+		require.Equal(t, "v2", newFailedSnapshot(recovery).DescribeDeployment(h.records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeSucceeded)).RollbackTarget)
+	}
+}

@@ -93,6 +93,8 @@ type ChannelReport struct {
 	IsConfirmed                          bool
 	IsRetryAfterRepair                   bool
 	IsActivating, PredatesController     bool
+	// IsConfirmedWithoutPlan is as in rollout.Report.
+	IsConfirmedWithoutPlan bool
 	// SurvivedPosition is that of the newest record.PastRollout of unknown outcome whose activation has succeeded in this process, or zero.
 	SurvivedPosition record.Position
 	// FailedRelease is the name of the release at FailedPosition.

@@ -88,7 +88,7 @@ func (p *pass) advanceChannel() {
 	if p.followRecord(); lacksHistory {
 		p.addRollout(active.Position, active.Name).LacksHistory = true
 	}
-	p.restoreSuccess()
+	p.restorePlan()
 	p.addHooklessCanaries()
 	p.applyClearHalt()
 	for _, rollout := range p.Rollouts {
@@ -128,6 +128,7 @@ func (p *pass) followRecord() {
 			p.addRollout(report.FailedPosition, report.FailedName)
 		}
 	}
+	p.renameRollouts()
 }
 
 // findHeir returns the unproven release that inherits the failures of the one called releaseName at position, or nil.
@@ -181,6 +182,9 @@ func (p *pass) isRollbackDue() bool {
 		return false
 	}
 	rollout := p.FindRollout(p.channel.Active.Position)
+	if rollout.Result == ResultSucceeded && !rollout.PredatesCluster {
+		return false // Only another history can have started it.
+	}
 	hasFailed := rollout.Result == ResultNone && rollout.IsHalted()
 	continuedPosition := p.channel.Active.ContinuedPosition
 	if continued := p.FindRollout(continuedPosition); hasFailed || continued != nil && continued.Result == ResultRolledBack {

@@ -168,7 +168,7 @@ func (c Channel) listBlockedPositions(channel record.Channel, member topology.Me
 		// The disk of a restored server does not show that its service has passed a fallback.
 		isPassed := channel.Active != nil && release.Position.Compare(channel.Active.Position) < 0 && report.RunningName != "" &&
 			release.Position.Compare(report.RunningPosition) > 0 && c.hasLoadedAfter(member.Name, release.Position)
-		if isPassed || c.FindBlock(channel, release, member, report) != BlockNone {
+		if isPassed || hasPassedMovedFallback(channel, release, report) || c.FindBlock(channel, release, member, report) != BlockNone {
 			positions = append(positions, release.Position)
 		}
 	}

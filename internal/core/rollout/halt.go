@@ -95,7 +95,9 @@ func (p *pass) updateHalts() {
 		failures := slices.DeleteFunc(p.listFailures(p.fleet, p.name, rollout), func(failure Failure) bool { return p.awaitsStep(rollout, failure) })
 		if len(failures) > 0 {
 			p.applyHalt(rollout, HaltSuspended, failures)
-			p.applyHalt(rollout, HaltFailed, slices.DeleteFunc(failures, func(failure Failure) bool { return !p.isFinal(rollout, failure) }))
+		}
+		if failures = slices.DeleteFunc(failures, func(failure Failure) bool { return !p.isFinal(rollout, failure) }); len(failures) > 0 && !p.awaitsLostProgress(rollout, failures) {
+			p.applyHalt(rollout, HaltFailed, failures)
 		}
 	}
 }

@@ -46,6 +46,8 @@ type Report struct {
 	FailureRecordPosition, FaultRecordPosition record.Position
 	// IsConfirmed is set once an Assignment has had RunningPosition as its ConfirmedPosition.
 	IsConfirmed bool
+	// IsConfirmedWithoutPlan is set if the release had no plan at that time, as after its replacement.
+	IsConfirmedWithoutPlan bool
 	// MaxReloadPercent is the share of the rack that may hold grants. It is 0 on a server without hooks and health check.
 	MaxReloadPercent int
 	// MaxFailureCount is the number of failures that halts the server's rack; 0 never does.

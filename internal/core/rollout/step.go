@@ -14,19 +14,27 @@ type stepCounts struct {
 	pending, baking int
 	// The others count only the servers that the step's own selectors match.
 	healthy, excused, absent int
+	// addedHealthy and addedDown count only the servers that no earlier step has. addedDown omits the failed ones.
+	addedHealthy, addedDown int
 }
 
 // advanceSteps moves rollout, that of the active release, past each finished step. Without a plan it has only the last.
 func (p *pass) advanceSteps(rollout *Rollout) {
 	plan := cmp.Or(p.channel.GetPlan(), &record.Plan{})
+	if p.channel.GetPlan() != nil && plan.BakeDuration == 0 {
+		rollout.IsBaking = false // activate --skip-steps may have ended a bake, for which the servers of later steps would be late.
+	}
 	for rollout.MissingCount = 0; rollout.Result == ResultNone && p.toleratesFailures(rollout); {
 		counts, isLast := p.countStep(rollout, plan), rollout.StepIndex >= len(plan.Steps)
 		if isLast {
 			counts.absent, counts.excused = counts.absent+counts.excused, 0
 		}
-		missingCount := max(counts.absent, 1) - counts.healthy - counts.excused
+		missingCount := max(max(counts.absent, 1)-counts.healthy-counts.excused, counts.addedDown-counts.addedHealthy)
 		if counts.pending == 0 && p.channel.GetPlan() != nil {
 			rollout.MissingCount = max(missingCount, 0)
+		}
+		if rollout.MissingCount > 0 {
+			rollout.IsBaking = false // The servers that return are not late.
 		}
 		if counts.pending > 0 || missingCount > 0 {
 			return
@@ -64,6 +72,13 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		if plan.IsInStep(server.Member, rollout.StepIndex) {
 			own = &counts
 		}
+		if hasPlan && plan.FindStepIndex(server.Member) == rollout.StepIndex && !entry.isFailure() && entry.Phase != PhaseExcused {
+			if server.isHealthyOn(rollout.Position) {
+				counts.addedHealthy++
+			} else if server.isAbsent() {
+				counts.addedDown++
+			}
+		}
 		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking
 		switch {
 		case hasPlan && entry.isFailure(), entry.HasLostDisk:
@@ -88,9 +103,12 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		}
 	}
 	for name, entry := range rollout.Entries {
-		if entry.Phase == PhaseAbsent && p.byName[name] == nil && !p.fleet.IsCordoned(name) &&
-			plan.IsInStep(topology.Member{Location: entry.Location, Name: name, Labels: entry.Labels}, rollout.StepIndex) {
-			counts.absent++ // It has expired.
+		member := topology.Member{Location: entry.Location, Name: name, Labels: entry.Labels}
+		if isExpired := entry.Phase == PhaseAbsent && p.byName[name] == nil; !isExpired || p.fleet.IsCordoned(name) || !plan.IsInStep(member, rollout.StepIndex) {
+			continue
+		}
+		if counts.absent++; plan.FindStepIndex(member) == rollout.StepIndex {
+			counts.addedDown++
 		}
 	}
 	if hasPlan && bakedCount == 0 && counts.healthy > 0 {
@@ -122,18 +140,4 @@ func (p *pass) markSucceeded(rollout *Rollout, lastStepIndex int) {
 		}
 	}
 	p.updateHalts()
-}
-
-// restoreSuccess finishes a plan that has succeeded in an earlier cluster, since only that confirms one of its servers.
-func (p *pass) restoreSuccess() {
-	plan := p.channel.GetPlan()
-	if plan == nil {
-		return
-	}
-	isConfirmed := func(server *Server) bool {
-		return server.Report.IsConfirmed && (server.Report.RunningPosition == plan.ReleasePosition || server.Report.RunningPosition == p.channel.Active.ContinuedPosition)
-	}
-	if rollout := p.FindRollout(plan.ReleasePosition); rollout.Result == ResultNone && slices.ContainsFunc(p.servers, isConfirmed) {
-		p.markSucceeded(rollout, len(plan.Steps))
-	}
 }

@@ -23,6 +23,12 @@ func (r *Record) GetHistoryID() HistoryID {
 	return HistoryID(r.Digest.getPrefix())
 }
 
+// HasDiscarded reports whether s is a recovery of several histories, and position belongs to an epoch other than its own and the selected history's.
+func (s State) HasDiscarded(position Position) bool {
+	index := slices.IndexFunc(s.Lineage, func(segment Segment) bool { return slices.Contains(segment.CommandPrefixes, uint32(s.SelectedHistoryID)) })
+	return s.Action == ActionRecoverGroup && s.SelectedHistoryID != 0 && index >= 0 && !position.hasEpochOf(s.Position) && !position.hasEpochOf(s.Lineage[index].Last)
+}
+
 // CountCommandsMissingFrom returns the number of records, without the provisional ones, that r names or is, and other does not.
 func (r *Record) CountCommandsMissingFrom(other *Record) int {
 	isMissing := map[uint32]bool{}

@@ -78,7 +78,7 @@ type State struct {
 	VotersPosition Position
 	// SettingsPosition is that of the last record that changed Limits or CordonedNames. In version 4 it is Position, and earlier zero.
 	SettingsPosition Position
-	// SelectedHistoryID is that of the history that the last recovery of several has selected, or zero.
+	// SelectedHistoryID is that of the history that the last recovery has selected among several, or zero.
 	SelectedHistoryID HistoryID
 	// RecoveryApproval is the authority's signature of the last recovery, if that needed one. It is immutable.
 	RecoveryApproval []byte

@@ -308,6 +308,8 @@ type ChannelDetails struct {
 	FaultRecordPosition *recordpb.Position `protobuf:"bytes,53,opt,name=fault_record_position,json=faultRecordPosition,proto3" json:"fault_record_position,omitempty"`
 	// The controller has ended the observation of the active release.
 	IsConfirmed bool `protobuf:"varint,54,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// The confirmation did not come under a plan of the release, so it does not show that plan's success.
+	IsConfirmedWithoutPlan bool `protobuf:"varint,130,opt,name=is_confirmed_without_plan,json=isConfirmedWithoutPlan,proto3" json:"is_confirmed_without_plan,omitempty"`
 	// Versions before the controller omit it, and are taken to have the default.
 	MaxHookFailures *uint32 `protobuf:"varint,55,opt,name=max_hook_failures,json=maxHookFailures,proto3,oneof" json:"max_hook_failures,omitempty"`
 	// The release that the server is to run, and the one to which a revert would go.
@@ -469,6 +471,13 @@ func (x *ChannelDetails) GetFaultRecordPosition() *recordpb.Position {
 func (x *ChannelDetails) GetIsConfirmed() bool {
 	if x != nil {
 		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *ChannelDetails) GetIsConfirmedWithoutPlan() bool {
+	if x != nil {
+		return x.IsConfirmedWithoutPlan
 	}
 	return false
 }
@@ -982,7 +991,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xaa\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xe6\n" +
 	"\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
@@ -1002,7 +1011,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x06health\x183 \x01(\tR\x06health\x12\x14\n" +
 	"\x05fault\x184 \x01(\tR\x05fault\x12Q\n" +
 	"\x15fault_record_position\x185 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13faultRecordPosition\x12!\n" +
-	"\fis_confirmed\x186 \x01(\bR\visConfirmed\x12/\n" +
+	"\fis_confirmed\x186 \x01(\bR\visConfirmed\x12:\n" +
+	"\x19is_confirmed_without_plan\x18\x82\x01 \x01(\bR\x16isConfirmedWithoutPlan\x12/\n" +
 	"\x11max_hook_failures\x187 \x01(\rH\x00R\x0fmaxHookFailures\x88\x01\x01\x12)\n" +
 	"\x10assigned_release\x188 \x01(\tR\x0fassignedRelease\x12)\n" +
 	"\x10fallback_release\x189 \x01(\tR\x0ffallbackRelease\x12#\n" +

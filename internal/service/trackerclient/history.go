@@ -25,7 +25,7 @@ func (h *historySelection) selectRecord(selected *record.Record) {
 	h.selected = selected
 }
 
-// addNewest reports whether newest shows a fork, and no history is selected.
+// addNewest reports whether newest shows a fork, and no history is selected. If a fork follows the selected record, it selects the side that has kept that record's group.
 func (h *historySelection) addNewest(address string, newest *record.Record) (needsSelection bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -34,7 +34,15 @@ func (h *historySelection) addNewest(address string, newest *record.Record) (nee
 	}
 	h.newest[address] = newest
 	for _, other := range h.newest {
-		needsSelection = needsSelection || h.selected == nil && other.ConflictsWith(newest)
+		if !other.ConflictsWith(newest) {
+			continue
+		}
+		needsSelection = needsSelection || h.selected == nil
+		for _, side := range []*record.Record{other, newest} {
+			if h.selected != nil && other.Includes(h.selected) && newest.Includes(h.selected) && side.State.Trackers.ID == h.selected.State.Trackers.ID {
+				h.selected = side
+			}
+		}
 	}
 	return needsSelection
 }

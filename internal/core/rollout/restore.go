@@ -1,0 +1,91 @@
+package rollout
+
+import (
+	"slices"
+
+	"rackswarm/internal/format/record"
+)
+
+// The functions of this file restore what the trackers have lost with their disks, or a recovery has moved.
+
+// restorePlan derives the success or the step of the plan from the servers' reports.
+func (p *pass) restorePlan() {
+	plan := p.channel.GetPlan()
+	if plan == nil || p.FindRollout(plan.ReleasePosition).Result != ResultNone {
+		return
+	}
+	rollout, continued := p.FindRollout(plan.ReleasePosition), p.FindRollout(p.channel.Active.ContinuedPosition)
+	// Only the success confirms a server under its plan. That of a discarded history ends no halt.
+	showsSuccess := func(server *Server) bool {
+		report := server.Report
+		isContinued := continued != nil && report.RunningPosition == continued.Position && !continued.IsHalted() && !rollout.IsHalted()
+		return report.IsConfirmed && !report.IsConfirmedWithoutPlan && (report.RunningPosition == rollout.Position || isContinued)
+	}
+	if continued != nil && continued.Result == ResultSucceeded || slices.ContainsFunc(p.servers, showsSuccess) {
+		p.markSucceeded(rollout, len(plan.Steps))
+		return
+	}
+	if continued != nil {
+		rollout.StepIndex = max(rollout.StepIndex, continued.StepIndex)
+	}
+	if rollout.PredatesCluster || p.input.IsNewCluster {
+		p.restoreStep(rollout, plan)
+	}
+}
+
+// restoreStep advances rollout to the step of the servers that an earlier cluster has granted. It stops at a step that has
+// evidently not begun, since a server may have been relabeled.
+func (p *pass) restoreStep(rollout *Rollout, plan *record.Plan) {
+	hasAttempted := func(server *Server) bool {
+		report := server.Report
+		return report.RunningPosition == rollout.Position || report.FailedPosition == rollout.Position || report.IsActivating && report.AwaitedPosition == rollout.Position
+	}
+	reachedIndex := 0
+	for _, server := range p.servers {
+		if hasAttempted(server) && rollout.Entries[server.Name].Phase <= PhaseUnknown {
+			reachedIndex = max(reachedIndex, plan.FindStepIndex(server.Member))
+		}
+	}
+	for ; rollout.StepIndex < reachedIndex; rollout.StepIndex, rollout.IsBaking = rollout.StepIndex+1, false {
+		servers := slices.DeleteFunc(slices.Clone(p.servers), func(server *Server) bool {
+			return plan.FindStepIndex(server.Member) != rollout.StepIndex || p.fleet.IsCordoned(server.Name)
+		})
+		if len(servers) > 0 && !slices.ContainsFunc(servers, func(server *Server) bool { return hasAttempted(server) || !server.IsReachable }) {
+			return
+		}
+	}
+}
+
+// awaitsLostProgress reports whether the trackers have lost the state of the plan of rollout, and unheard servers may show that
+// failures do not fail it: by its success, which has confirmed half of the servers, or by a later step, in which it tolerates them.
+func (p *pass) awaitsLostProgress(rollout *Rollout, failures []Failure) bool {
+	plan := findPlan(p.channel, rollout.Position)
+	if !rollout.LacksHistory || rollout.Result != ResultNone || plan == nil {
+		return false
+	}
+	unheardCount := countFunc(p.servers, func(server *Server) bool {
+		return !server.IsReachable && rollout.Entries[server.Name].Phase == PhaseUnknown && !p.fleet.IsCordoned(server.Name)
+	})
+	return unheardCount > 0 && (2*unheardCount >= len(p.servers) || len(failures) <= p.getToleratedCount(plan))
+}
+
+// renameRollouts applies the names that a recovery has given to discarded releases, so that no other release inherits their failures.
+func (p *pass) renameRollouts() {
+	for _, release := range p.channel.Recent {
+		if rollout := p.FindRollout(release.Position); rollout != nil {
+			rollout.ReleaseName = release.Name
+		}
+	}
+}
+
+// hasPassedMovedFallback reports whether release is a fallback that a recovery has moved above the discarded
+// releases, and the server runs it at its earlier position, or a later release of the selected history.
+func hasPassedMovedFallback(channel record.Channel, release *record.Release, report Report) bool {
+	if release.ContinuedPosition == (record.Position{}) || release != GetFallback(channel) || report.RunningPosition.Compare(release.ContinuedPosition) < 0 {
+		return false
+	}
+	return report.RunningPosition == release.ContinuedPosition || report.RunningPosition == channel.Active.ContinuedPosition ||
+		slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool {
+			return past.Release.Position == report.RunningPosition && past.Release.Position != release.Position
+		})
+}

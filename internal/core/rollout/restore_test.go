@@ -1,0 +1,65 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
+)
+
+// newMovedFleet returns a fleet whose plan of v2 and its fallback v1 a recovery has moved from the sequences 2 and 1, and two servers on v1.
+func newMovedFleet() (record.State, []Server) {
+	fleet, servers := newLargeFleet()
+	active, fallback := newTestRelease("v2", 9), newTestRelease("v1", 8)
+	active.ContinuedPosition, fallback.ContinuedPosition, fleet.Position = fleet.Position, servers[0].Report.RunningPosition, active.Position
+	fleet.Channels["llm"] = record.Channel{Active: active, Plan: &record.Plan{
+		ReleasePosition: active.Position, Steps: []record.Step{{{Server: servers[0].Name}}}, BakeDuration: time.Hour, Fallback: fallback, RollsBack: true,
+	}}
+	return fleet, servers[:2]
+}
+
+func TestConfirmationWithoutThePlanProvesNoSuccess(t *testing.T) {
+	for isWithoutPlan, expected := range map[bool]Result{true: ResultNone, false: ResultSucceeded} {
+		fleet, servers := newMovedFleet()
+		servers[0].Report = Report{RunningName: "v2", RunningPosition: newTestRelease("", 2).Position, IsLoaded: true, IsConfirmed: true, IsConfirmedWithoutPlan: isWithoutPlan}
+		state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+		require.Equal(t, expected, state.Channels["llm"].FindRollout(fleet.Position).Result)
+	}
+}
+
+func TestMovedFallbackReplacesOnlyADiscardedRelease(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	for running, expected := range map[*record.Release]*record.Release{newTestRelease("v1", 1): nil, newTestRelease("discarded", 5): fleet.Channels["llm"].Plan.Fallback} {
+		member, report := servers[1].Member, Report{RunningName: running.Name, RunningPosition: running.Position}
+		require.Equal(t, expected, SelectRelease(fleet, "llm", member, report, state.Assign(fleet, "llm", member, report)), running.Name)
+	}
+}
+
+func TestFailureOfARenamedReleaseIsNotInherited(t *testing.T) {
+	for recentName, expected := range map[string]int{"v2": 1, "v2~0123abcd": 0} {
+		fleet, servers := newMovedFleet()
+		channel, failed := fleet.Channels["llm"], newTestRelease(recentName, 5)
+		channel.Recent = []record.Release{*failed}
+		fleet.Channels["llm"], servers[1].Report.FailedName, servers[1].Report.FailedPosition = channel, "v2", failed.Position
+		require.Len(t, Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}).ListFailures(fleet, "llm", fleet.Position), expected)
+	}
+}
+
+func TestRollbackOfAnotherHistoryChangesNoSuccess(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	var channel Channel
+	channel.addRollout(fleet.Position, "v2").Result, servers[1].Report.RunningPosition = ResultSucceeded, fleet.Position.GetPlanRollbackPosition()
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	require.Zero(t, state.Channels["llm"].RollbackPosition)
+}
+
+func TestMovedPlanKeepsItsSuccess(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	var channel Channel
+	channel.addRollout(fleet.Channels["llm"].Active.ContinuedPosition, "v2").Result = ResultSucceeded
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	require.Equal(t, ResultSucceeded, state.Channels["llm"].FindRollout(fleet.Position).Result)
+}
