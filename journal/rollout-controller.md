@@ -58,4 +58,4 @@ One finding stands: an ephemeral server that exits cleanly during its hook is no
 **A fault after the observation.** Take two releases that behave alike for a time T, after which one crashes its host. Any rule that finishes the rollout of the good one within T finishes that of the other too.
 So the bound on a bad release can only be relative to an observation time, which `--bake` sets.
 
-**A failure of which no copy remains.** If the failed server and every tracker lose their disks, the fleet equals one in which that server never had a grant. The next grant is again limited to one server of each rack.
+**A failure of which no copy remains.** If the failed server and every tracker lose their disks, the fleet equals one in which that server never had a grant. The next grant is again limited to one server of each rack. The empty disk itself is evidence, however, and [now suspends the rollout](bugs/lost-disks-ended-a-halt.md).

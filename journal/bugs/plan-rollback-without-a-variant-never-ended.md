@@ -1,0 +1,13 @@
+# `deploy` never ended if its fallback lacked a server's variant
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** A release failed on new hardware, and the command waited for that server's rollback.
+
+**Cause.** The wait excused only unreachable and unhealthy servers.
+
+**Fix.** It counts a server without a variant as unavailable, and the error names it. `deploy` of a staged release also warns of servers without a variant.
+
+**Cost and limits.** That server keeps the failed release, since no other exists for it.
+
+**Tests.** `TestRollbackOfAPlanEndsWithoutAServerThatHasNoVariant`.
