@@ -14,8 +14,6 @@ type stepCounts struct {
 	pending, baking int
 	// The others count only the servers that the step's own selectors match.
 	healthy, excused, absent int
-	// addedHealthy and addedDown count only the servers that no earlier step has. addedDown omits the failed ones.
-	addedHealthy, addedDown int
 }
 
 // advanceSteps moves rollout, that of the active release, past each finished step. Without a plan it has only the last.
@@ -29,7 +27,7 @@ func (p *pass) advanceSteps(rollout *Rollout) {
 		if isLast {
 			counts.absent, counts.excused = counts.absent+counts.excused, 0
 		}
-		missingCount := max(max(counts.absent, 1)-counts.healthy-counts.excused, counts.addedDown-counts.addedHealthy)
+		missingCount := max(max(counts.absent, 1)-counts.healthy-counts.excused, p.countMissingAddedServers(rollout))
 		if counts.pending == 0 && p.channel.GetPlan() != nil {
 			rollout.MissingCount = max(missingCount, 0)
 		}
@@ -72,13 +70,6 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		if plan.IsInStep(server.Member, rollout.StepIndex) {
 			own = &counts
 		}
-		if hasPlan && plan.FindStepIndex(server.Member) == rollout.StepIndex && !entry.isFailure() && entry.Phase != PhaseExcused {
-			if server.isHealthyOn(rollout.Position) {
-				counts.addedHealthy++
-			} else if server.isAbsent() {
-				counts.addedDown++
-			}
-		}
 		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking
 		switch {
 		case hasPlan && entry.isFailure(), entry.HasLostDisk:
@@ -102,19 +93,42 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 			counts.pending++
 		}
 	}
-	for name, entry := range rollout.Entries {
-		member := topology.Member{Location: entry.Location, Name: name, Labels: entry.Labels}
-		if isExpired := entry.Phase == PhaseAbsent && p.byName[name] == nil; !isExpired || p.fleet.IsCordoned(name) || !plan.IsInStep(member, rollout.StepIndex) {
-			continue
-		}
-		if counts.absent++; plan.FindStepIndex(member) == rollout.StepIndex {
-			counts.addedDown++
-		}
-	}
+	counts.absent += countFunc(p.listExpiredMembers(rollout), func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) })
 	if hasPlan && bakedCount == 0 && counts.healthy > 0 {
 		counts.baking++ // Only late servers remain.
 	}
 	return counts
+}
+
+// listExpiredMembers returns the uncordoned servers that have expired before their turn in a plan, in no defined order.
+func (p *pass) listExpiredMembers(rollout *Rollout) (members []topology.Member) {
+	for name, entry := range rollout.Entries {
+		if entry.Phase == PhaseAbsent && p.byName[name] == nil && !p.fleet.IsCordoned(name) {
+			members = append(members, topology.Member{Location: entry.Location, Name: name, Labels: entry.Labels})
+		}
+	}
+	return members
+}
+
+// countMissingAddedServers returns the servers that are down, less the healthy ones, among those that the
+// current step of a plan adds to the earlier steps. It omits the failed and the excused ones.
+func (p *pass) countMissingAddedServers(rollout *Rollout) int {
+	plan := p.channel.GetPlan()
+	if plan == nil {
+		return 0
+	}
+	isAdded := func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex }
+	count := countFunc(p.listExpiredMembers(rollout), isAdded)
+	for _, server := range p.servers {
+		switch entry := p.getEffectiveEntry(rollout, server.Name); {
+		case !isAdded(server.Member), p.fleet.IsCordoned(server.Name), entry.isFailure(), entry.Phase == PhaseExcused:
+		case server.isHealthyOn(rollout.Position):
+			count--
+		case server.isAbsent():
+			count++
+		}
+	}
+	return count
 }
 
 // hasJoinedDuringRollout reports whether server has joined a channel with an earlier release since the

@@ -25,7 +25,9 @@ func (r *Record) GetHistoryID() HistoryID {
 
 // HasDiscarded reports whether s is a recovery of several histories, and position belongs to an epoch other than its own and the selected history's.
 func (s State) HasDiscarded(position Position) bool {
-	index := slices.IndexFunc(s.Lineage, func(segment Segment) bool { return slices.Contains(segment.CommandPrefixes, uint32(s.SelectedHistoryID)) })
+	index := slices.IndexFunc(s.Lineage, func(segment Segment) bool {
+		return slices.Contains(segment.CommandPrefixes, uint32(s.SelectedHistoryID))
+	})
 	return s.Action == ActionRecoverGroup && s.SelectedHistoryID != 0 && index >= 0 && !position.hasEpochOf(s.Position) && !position.hasEpochOf(s.Lineage[index].Last)
 }
 
