@@ -80,7 +80,7 @@ func TestNoRepeatedCommandWidensAPlan(t *testing.T) {
 	fleet.Run("activate", "v2", "--server", "agent-1").RequireFailure(t, 1, "its plan selects them")
 	fleet.Run("rollback", "v2").RequireFailure(t, 1, "its plan is at step 1")
 	fleet.waitUntilRecordApplied()
-	fleet.waitForServer(fleet.Agents[0], "staged", "waiting for step 2 of the plan; step 1 is baking for 1h")
+	fleet.waitForServer(fleet.Agents[0], "staged", "waiting for step 2 of the plan; step 1 is baking until its servers have been healthy for 1h")
 	require.Equal(t, []string{"v1", "v2", "v1"}, fleet.listActiveReleases())
 	require.Equal(t, "v1", fleet.deployRelease("succeeded", "v3", WriteRelease(t, 3, smallSize), "--dry-run").Plan.FallbackRelease)
 

@@ -49,7 +49,7 @@ func TestWaitingServerHasTheReasonOfTheController(t *testing.T) {
 		{nil, rollout.Rollout{}, rollout.Entry{}, "", "waiting for a slot of rack ams/r1", "activating", "in_progress"},
 		{nil, rollout.Rollout{}, rollout.Entry{}, "no leader", "waiting for a majority of the trackers", "stalled", "in_progress"},
 		{plan, rollout.Rollout{}, rollout.Entry{}, "", "waiting for step 2 of the plan; step 1 is activating", "activating", "in_progress"},
-		{plan, rollout.Rollout{IsBaking: true}, rollout.Entry{}, "", "step 1 is baking for 1m0s", "activating", "in_progress"},
+		{plan, rollout.Rollout{IsBaking: true}, rollout.Entry{}, "", "step 1 is baking until its servers have been healthy for 1m0s", "activating", "in_progress"},
 		{plan, rollout.Rollout{}, fixture.FailedEntry, "", "waiting for step 2", "activating", "in_progress"},
 		{plan, rollout.Rollout{Halt: rollout.HaltFailed}, fixture.FailedEntry, "", `halted in the fleet: release "v2" has failed on a`, "halted", "activation_failed"},
 		{nil, rollout.Rollout{Halt: rollout.HaltFailed}, fixture.LostEntry, "", `halted in the fleet: release "v2" has failed on a`, "halted", "activation_failed"},
@@ -108,7 +108,7 @@ func TestStepThatHasLostItsOnlyServerIsNotBaking(t *testing.T) {
 	snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Plan: plan},
 		fixture.NewServer("b", runsV1, fixture.WithGrantRequest(v2)), fixture.NewServer("c", runsV2))
 	fixture.EditRollout(snapshot, v2).IsBaking = true
-	require.Equal(t, "step 1 of 2 (c) is baking for 1m0s", snapshot.DescribePlan(record.DefaultChannel, plan).DescribeProgress())
+	require.Equal(t, "step 1 of 2 (c) is baking until its servers have been healthy for 1m0s", snapshot.DescribePlan(record.DefaultChannel, plan).DescribeProgress())
 
 	snapshot.Nodes[1].IsReachable, snapshot.Nodes[1].SilentTime, snapshot.Uptime = false, fleetstatus.AbsenceTimeout, fleetstatus.AbsenceTimeout
 	require.False(t, snapshot.DescribePlan(record.DefaultChannel, plan).IsBaking)

@@ -104,7 +104,7 @@ func (p *Plan) describeActivity() string {
 	case p.LacksServers:
 		return "has no reachable, uncordoned server"
 	case p.IsBaking:
-		return "is baking for " + p.GetBakeDuration().String()
+		return "is baking until its servers have been healthy for " + p.GetBakeDuration().String()
 	default:
 		return "is activating"
 	}

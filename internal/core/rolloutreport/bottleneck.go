@@ -18,6 +18,7 @@ const (
 	CauseFailure      Cause = "failure"
 	CausePublication  Cause = "publication"
 	CauseActivation   Cause = "activation"
+	CauseBake         Cause = "bake"
 	CauseCap          Cause = "cap"
 	CauseOtherTraffic Cause = "other_traffic"
 	CauseSlowRack     Cause = "slow_rack"
@@ -65,6 +66,8 @@ func (p *progress) findBottleneck(current *step, view *fleetstatus.Rollout, coun
 	switch isUploading := view.Role == fleetstatus.RoleUpload; {
 	case !lacksBytes && isUploading:
 		return CausePublication, "the servers were waiting for the commit"
+	case downloadingCount == 0 && view.Plan != nil && view.Plan.IsBaking:
+		return CauseBake, "each step of the plan had to be healthy for " + view.Plan.GetBakeDuration().String()
 	case downloadingCount+counts[fleetstatus.PhaseActivating] == 0 && counts[fleetstatus.PhaseUnavailable] > 0:
 		return CauseStall, describeAbsence(view)
 	case downloadingCount == 0:

@@ -21,7 +21,8 @@ type linkProgress struct {
 
 	WireBytes          int64   `json:"wire_bytes"`
 	DecodedBytes       int64   `json:"decoded_bytes"`
-	CheckpointBytes    []int64 `json:"checkpoint_bytes"` // WireBytes at each of trafficProgress.CheckpointTimes
+	VariantSizeBytes   int64   `json:"variant_size_bytes,omitempty"` // that of fleetstatus.Link
+	CheckpointBytes    []int64 `json:"checkpoint_bytes"`             // WireBytes at each of trafficProgress.CheckpointTimes
 	PeakBytesPerSecond int64   `json:"peak_bytes_per_second"`
 }
 
@@ -36,9 +37,12 @@ type trafficProgress struct {
 	CheckpointTimes []time.Duration `json:"checkpoint_times"`
 }
 
-// update replaces the counts by those of traffic, which took downloadTime more.
-func (p *trafficProgress) update(traffic *trackerpb.ReleaseTraffic, downloadTime time.Duration) {
-	previous := map[fleetstatus.LinkID]linkProgress{}
+// update replaces the counts by those of traffic, which took downloadTime more. described supplies the size of a copy on each link.
+func (p *trafficProgress) update(traffic *trackerpb.ReleaseTraffic, described []fleetstatus.Link, downloadTime time.Duration) {
+	previous, variantSizes := map[fleetstatus.LinkID]linkProgress{}, map[fleetstatus.LinkID]int64{}
+	for _, link := range described {
+		variantSizes[link.LinkID] = link.VariantSizeBytes
+	}
 	for _, link := range p.Links {
 		previous[link.LinkID] = link
 	}
@@ -54,7 +58,7 @@ func (p *trafficProgress) update(traffic *trackerpb.ReleaseTraffic, downloadTime
 	for _, counted := range traffic.GetLinks() {
 		id := fleetstatus.DecodeLinkID(counted)
 		link := previous[id]
-		link.LinkID, link.WireBytes, link.DecodedBytes = id, counted.GetWireBytes(), counted.GetDecodedBytes()
+		link.LinkID, link.WireBytes, link.DecodedBytes, link.VariantSizeBytes = id, counted.GetWireBytes(), counted.GetDecodedBytes(), variantSizes[id]
 		// The count of a new link is 0 at the earlier checkpoints.
 		padded := slices.Concat(make([]int64, keptCount), link.CheckpointBytes, []int64{link.WireBytes})
 		link.CheckpointBytes = padded[len(link.CheckpointBytes):][:len(p.CheckpointTimes)]
@@ -84,7 +88,7 @@ func (p *trafficProgress) buildLinks(sizeBytes int64) []Link {
 		mean := computeRate(link.WireBytes, p.DownloadTime)
 		peak := max(link.PeakBytesPerSecond, mean)
 		links[index] = Link{
-			LinkID: link.LinkID, Bytes: link.WireBytes, Copies: computeRatio(float64(link.WireBytes), float64(sizeBytes)),
+			LinkID: link.LinkID, Bytes: link.WireBytes, Copies: computeRatio(float64(link.WireBytes), float64(cmp.Or(link.VariantSizeBytes, sizeBytes))),
 			MeanBytesPerSecond: mean, PeakBytesPerSecond: peak, Utilization: computeRatio(float64(mean), float64(peak)),
 		}
 	}
@@ -97,10 +101,11 @@ func (p *trafficProgress) buildLinks(sizeBytes int64) []Link {
 	return links
 }
 
-// buildBytes divides verifiedBytes, the mean over serverCount servers. Pieces
-// may travel undecoded inside a rack, so the saving of the encoding is that on the uplinks.
-func (p *trafficProgress) buildBytes(verifiedBytes int64, serverCount int) Bytes {
-	fetchedBytes := min(p.ServerDecodedBytes/int64(max(serverCount, 1)), verifiedBytes)
+// buildBytes divides the mean of verifiedBytes over serverCount servers. uncountedBytes of them are missing from the counters, and so not known to be reused.
+// Pieces may travel undecoded inside a rack, so the saving of the encoding is that on the uplinks.
+func (p *trafficProgress) buildBytes(verifiedBytes, uncountedBytes int64, serverCount int) Bytes {
+	verifiedBytes /= int64(max(serverCount, 1))
+	fetchedBytes := min((p.ServerDecodedBytes+uncountedBytes)/int64(max(serverCount, 1)), verifiedBytes)
 	var ingress fleetstatus.TrafficCount
 	for _, link := range p.Links {
 		if link.Kind == fleetstatus.LinkRackIngress {

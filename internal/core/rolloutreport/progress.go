@@ -36,7 +36,7 @@ type progress struct {
 	IsActivating   bool          `json:"is_activating"`
 	BusyTime       time.Duration `json:"busy_time"`
 	SampleInterval time.Duration `json:"sample_interval"`
-	// VerifiedBytes is summed over ParticipantCount servers: those that are reachable or hold the release.
+	// VerifiedBytes is summed over ParticipantCount servers: those that are reachable or have reported progress.
 	VerifiedBytes    int64 `json:"verified_bytes"`
 	ParticipantCount int   `json:"participant_count"`
 	// Absence describes the unfinished servers that are absent at UpdatedAt, of which there are AbsentCount.
@@ -68,12 +68,14 @@ func (r *rollout) update(current *step) (isChanged bool) {
 		state.Traffic.CheckpointTimes = nil // The backlog of a server's reports is no peak.
 	}
 	state.updateRackDelays(current, view)
-	r.accountElapsedTime(current, traffic)
+	r.accountElapsedTime(current, view, traffic)
 	r.updateRelease(current)
 	counts := r.updateServers(current, view)
 
 	state.UpdatedAt, state.IsDownloading, state.IsActivating = current.now, counts[fleetstatus.PhaseDownloading] > 0, counts[fleetstatus.PhaseActivating] > 0
-	report.State = selectState(current.role, counts)
+	if report.State = selectState(current.role, counts); view.Plan != nil && view.Outcome == fleetstatus.OutcomeInProgress {
+		report.State = StateInProgress // A plan outlasts its last hook, and the failures that it tolerates.
+	}
 	report.HasCompleted = report.HasCompleted || report.State == StateCompleted
 	report.IsEndUnobserved = 2*view.StateCounts[fleetstatus.StateUnreachable] > len(view.Servers)
 	// The time since a failure is part of the rollout only if that continues.
@@ -98,7 +100,7 @@ func (r *rollout) update(current *step) (isChanged bool) {
 		if (previousState == StateCompleted || previousState == StateStaged) && counts[fleetstatus.PhaseUnavailable] < state.AbsentCount {
 			r.accountAbsence(max(current.now.Sub(previousEnd)-unobservedTime, 0))
 		}
-		r.addSample(view, counts[fleetstatus.PhaseActive], hasUnobservedProgress || current.isAfterGap || current.isResuming)
+		r.addSample(counts[fleetstatus.PhaseActive], hasUnobservedProgress || current.isAfterGap || current.isResuming)
 	}
 	state.Absence, state.AbsentCount = describeAbsence(view), counts[fleetstatus.PhaseUnavailable]
 	if report.State == StateCompleted && (report.DoneCount+counts[fleetstatus.PhaseCordoned]+counts[fleetstatus.PhaseSkipped] >= report.ServerCount || current.now.Sub(report.EndedAt) > lateServerTimeout) {
@@ -109,7 +111,7 @@ func (r *rollout) update(current *step) (isChanged bool) {
 }
 
 // accountElapsedTime attributes elapsed to the conditions that the previous step found.
-func (r *rollout) accountElapsedTime(current *step, traffic *trackerpb.ReleaseTraffic) {
+func (r *rollout) accountElapsedTime(current *step, view *fleetstatus.Rollout, traffic *trackerpb.ReleaseTraffic) {
 	state, elapsed := r.Progress, current.elapsed
 	var downloadTime time.Duration
 	if state.IsBusy {
@@ -123,7 +125,7 @@ func (r *rollout) accountElapsedTime(current *step, traffic *trackerpb.ReleaseTr
 			r.Report.addBottleneck(state.Cause, state.CauseDetail, elapsed)
 		}
 	}
-	state.Traffic.update(traffic, downloadTime)
+	state.Traffic.update(traffic, view.Links, downloadTime)
 }
 
 // accountAbsence extends a rollout that had ended without its absent servers by waitTime, after which one has returned.
@@ -191,16 +193,14 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 		if counts[phase]++; server.IsDone && server.IsFinishLate {
 			lateCount++
 		}
-		if !server.DownloadedAt.IsZero() {
-			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+node.TotalBytes, state.ParticipantCount+1
-		} else if node.Source.IsReachable {
-			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+node.VerifiedBytes, state.ParticipantCount+1
+		if node.Source.IsReachable || !server.DownloadedAt.IsZero() || server.VerifiedBytes > 0 {
+			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+server.getHeldBytes(), state.ParticipantCount+1
 		}
 	}
 	r.Report.ServerCount, r.Report.ActivatedCount = len(state.Servers), counts[fleetstatus.PhaseActive]
 	r.Report.FailedCount = counts[fleetstatus.PhaseFailed] + counts[fleetstatus.PhaseCleared]
 	if current.release.HasVariants() {
-		r.Report.SizeBytes = cmp.Or(computeMeanSize(view.Servers), r.Report.SizeBytes)
+		r.Report.SizeBytes, r.Report.TotalSizeBytes = cmp.Or(computeMeanSize(view.Servers), r.Report.SizeBytes), current.release.SizeBytes
 	}
 	r.Report.IsEndLate = 2*lateCount > len(state.Servers)
 	return counts
@@ -227,26 +227,47 @@ func selectState(role fleetstatus.Role, counts map[fleetstatus.Phase]int) State 
 	}[fleetstatus.SelectOutcome(role, counts)]
 }
 
-func (r *rollout) addSample(view *fleetstatus.Rollout, activeCount int, isAfterGap bool) {
+// computeFractions returns the verified share of all servers, and that of the median server in the rack where it is lowest.
+// An unreachable server counts with its last report.
+func (p *progress) computeFractions() (verified, slowestRack float64) {
+	var totalBytes int64
+	rackFractions := map[string][]float64{}
+	for _, server := range p.Servers {
+		fraction := computeRatio(float64(server.getHeldBytes()), float64(server.TotalBytes))
+		if server.TotalBytes == 0 && !server.DownloadedAt.IsZero() {
+			fraction = 1
+		}
+		totalBytes, rackFractions[server.Location] = totalBytes+server.TotalBytes, append(rackFractions[server.Location], fraction)
+	}
+	slowestRack = 1
+	for _, fractions := range rackFractions {
+		slices.Sort(fractions)
+		slowestRack = min(slowestRack, fractions[len(fractions)/2])
+	}
+	return min(computeRatio(float64(p.VerifiedBytes), float64(totalBytes)), 1), slowestRack
+}
+
+func (r *rollout) addSample(activeCount int, isAfterGap bool) {
 	state := r.Progress
 	if state.ParticipantCount == 0 { // No server's progress is known.
 		return
 	}
 	roundFraction := func(fraction float64) float64 { return math.Floor(fraction*1e4) / 1e4 }
-	verified := min(computeRatio(float64(state.VerifiedBytes), float64(state.ParticipantCount)*float64(r.Report.SizeBytes)), 1)
+	verified, slowestRack := state.computeFractions()
 	sample := Sample{
 		BusySeconds: roundSeconds(state.BusyTime), VerifiedFraction: roundFraction(verified), IsAfterGap: isAfterGap,
-		SlowestRackFraction: roundFraction(view.LowestRackFraction),
+		SlowestRackFraction: roundFraction(slowestRack),
 		ActiveFraction:      roundFraction(computeRatio(float64(activeCount), float64(r.Report.ServerCount))),
 	}
 	state.Traffic.fillSample(&sample)
 	r.appendSample(sample)
 }
 
-// appendSample keeps the newest sample, and the earlier ones at least SampleInterval apart.
+// appendSample keeps the newest sample, and the earlier ones at least SampleInterval apart. It also keeps the one before a long wait.
 func (r *rollout) appendSample(sample Sample) {
 	state, samples := r.Progress, r.Report.Samples
-	if count := len(samples); count >= 2 && samples[count-1].BusySeconds-samples[count-2].BusySeconds < state.SampleInterval.Seconds() {
+	if count := len(samples); count >= 2 && samples[count-1].BusySeconds-samples[count-2].BusySeconds < state.SampleInterval.Seconds() &&
+		sample.BusySeconds-samples[count-1].BusySeconds <= max(maxStepInterval, state.SampleInterval).Seconds() {
 		sample.IsAfterGap, samples = sample.IsAfterGap || samples[count-1].IsAfterGap, samples[:count-1]
 	}
 	if len(samples) == maxSampleCount {
@@ -274,7 +295,7 @@ func (r *rollout) buildReport() Report {
 	report.DurationSeconds = computeSeconds(report.StartedAt, cmp.Or(report.EndedAt, state.UpdatedAt))
 	report.Phases, report.Samples = r.buildPhases(), slices.Clone(report.Samples)
 	report.Links = state.Traffic.buildLinks(report.SizeBytes)
-	report.Bytes = new(state.Traffic.buildBytes(state.VerifiedBytes/int64(max(state.ParticipantCount, 1)), state.ParticipantCount))
+	report.Bytes = new(state.Traffic.buildBytes(state.VerifiedBytes, state.UncountedBytes, state.ParticipantCount))
 	causeSeconds := report.sumCauseSeconds()
 	report.Bottlenecks = slices.SortedFunc(slices.Values(report.Bottlenecks), func(a, b Bottleneck) int {
 		return cmp.Or(cmp.Compare(causeSeconds[b.Cause], causeSeconds[a.Cause]), cmp.Compare(a.Cause, b.Cause), cmp.Compare(b.Seconds, a.Seconds))

@@ -102,7 +102,7 @@ func (r *Recorder) Update(snapshot *fleetstatus.Snapshot, now time.Time) {
 	maps.DeleteFunc(r.inherited, func(key rolloutKey, _ bool) bool { return !isInRecord[key] })
 	for _, known := range r.rollouts {
 		if known.IsInRecord && !isInRecord[known.Key] {
-			known.leaveRecord(snapshot.State.GetChannel(known.Key.Channel), now)
+			known.leaveRecord(snapshot, now)
 		} else if known.IsInRecord {
 			byKey[known.Key] = cmp.Or(byKey[known.Key], known)
 		}
@@ -172,6 +172,9 @@ func (r *Recorder) startRollout(current *step) {
 		},
 		Progress: &progress{UpdatedAt: current.now, AnnouncedAt: current.now, SampleInterval: minSampleInterval},
 	}
+	if failed := fleetstatus.FindRolledBackRelease(current.snapshot.State.GetChannel(key.Channel), release); failed != nil {
+		started.Report.RolledBackRelease = failed.Name
+	}
 	if len(r.rollouts) > 0 {
 		started.Report.ID = max(started.Report.ID, r.rollouts[len(r.rollouts)-1].Report.ID+1)
 	}
@@ -193,13 +196,16 @@ func (r *Recorder) startRollout(current *step) {
 	r.rollouts = append(r.rollouts, started)
 }
 
-// leaveRecord ends a rollout whose release is no longer one of those of channel.
-func (r *rollout) leaveRecord(channel record.Channel, now time.Time) {
+// leaveRecord ends a rollout whose release is no longer in the record of snapshot.
+func (r *rollout) leaveRecord(snapshot *fleetstatus.Snapshot, now time.Time) {
 	r.IsInRecord, r.isDirty = false, true
 	if r.Progress == nil {
 		return
 	}
-	gap := now.Sub(r.Progress.UpdatedAt)
+	channel, gap := snapshot.State.GetChannel(r.Key.Channel), now.Sub(r.Progress.UpdatedAt)
+	hasPlanFailed, hasSucceeded := r.applyPlanFailures(snapshot), slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool {
+		return past.Release.Position == r.Report.Position && fleetstatus.Outcome(past.Outcome) == fleetstatus.OutcomeSucceeded
+	})
 	r.Report.IsEndUnobserved = r.Report.IsEndUnobserved || gap > maxStepInterval
 	commitIndex := slices.IndexFunc(channel.Recent, func(release record.Release) bool {
 		return release.Name == r.Report.Release && release.Position.Compare(r.Report.Position) > 0
@@ -209,6 +215,11 @@ func (r *rollout) leaveRecord(channel record.Channel, now time.Time) {
 		r.Report.State, r.Report.EndedAt, r.Report.Position, r.Report.IsEndUnobserved = StateUnknown, r.Progress.UpdatedAt, channel.Recent[commitIndex].Position, true
 	case r.Progress.CommittedAt.IsZero():
 		r.Report.State, r.Report.EndedAt = StateAbandoned, now
+	case hasPlanFailed && state != StateFailed:
+		r.Report.State, r.Report.EndedAt, r.Report.IsEndLate = StateFailed, now, r.Report.IsEndLate || gap > maxStepInterval
+	case state == StateInProgress && hasSucceeded && r.Progress.Cause == CauseBake && gap <= maxStepInterval: // The last bake ended after the last step.
+		r.Report.State, r.Report.EndedAt, r.Report.HasCompleted = StateCompleted, now, true
+		r.Report.addBottleneck(CauseBake, r.Progress.CauseDetail, gap)
 	case state == StateInProgress && slices.ContainsFunc(slices.Collect(maps.Values(r.Progress.Servers)), func(server *serverProgress) bool { return server.HasFailed }):
 		r.Report.State, r.Report.EndedAt = StateFailed, now
 	case (state == StateInProgress || state == StateStaged) && r.Report.IsEndUnobserved:

@@ -49,6 +49,10 @@ type Report struct {
 	Position       record.Position `json:"position"`
 	IsRollback     bool            `json:"is_rollback"`
 	Operator       string          `json:"operator"`
+	// TotalSizeBytes is the size of all variants, of which SizeBytes is the mean over the servers. It is 0 without variants.
+	TotalSizeBytes int64 `json:"total_size_bytes,omitempty"`
+	// RolledBackRelease is the release whose failed plan has started this rollback, which then has no Operator.
+	RolledBackRelease string `json:"rolled_back_release,omitempty"`
 
 	State           State     `json:"state"`
 	StartedAt       time.Time `json:"started_at"`
@@ -68,7 +72,7 @@ type Report struct {
 
 	ServerCount int `json:"server_count"`
 	DoneCount   int `json:"done_count"`
-	// ActivatedCount and FailedCount count the servers that have themselves reported a success, or else a failed hook.
+	// ActivatedCount and FailedCount count the servers that have themselves reported a success, or else a failed hook or health check.
 	ActivatedCount int `json:"activated_count"`
 	FailedCount    int `json:"failed_count"`
 	// UnfinishedServers names up to maxNameCount servers that are not done: the failed ones, then the least advanced.

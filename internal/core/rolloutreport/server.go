@@ -27,6 +27,7 @@ type serverProgress struct {
 	SwitchedAt    time.Time     `json:"switched_at,omitzero"`
 	ActivatedAt   time.Time     `json:"activated_at,omitzero"`
 	VerifiedBytes int64         `json:"verified_bytes"`
+	TotalBytes    int64         `json:"total_bytes,omitempty"`
 	IsDone        bool          `json:"is_done,omitempty"`
 	HasFailed     bool          `json:"has_failed,omitempty"`
 	Reason        string        `json:"reason,omitempty"` // at the last step
@@ -61,7 +62,10 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 		p.IsFinishLate = p.IsUnreachable || current.isResuming || current.elapsed > maxStepInterval
 	}
 	p.IsUnreachable = !node.Source.IsReachable
-	p.Location, p.VerifiedBytes, p.HasFailed = node.Source.String(), node.VerifiedBytes, node.HasFailed
+	p.Location, p.TotalBytes, p.HasFailed = node.Source.String(), node.TotalBytes, node.HasFailed
+	if node.Source.HasReport {
+		p.VerifiedBytes = node.VerifiedBytes
+	}
 	p.IsDone = (!p.ActivatedAt.IsZero() || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed
 	switch {
 	case p.HasFailed && node.HookState == fleetstatus.HookFailed:
@@ -93,6 +97,14 @@ func (p *serverProgress) addReason(text string, duration time.Duration) {
 }
 
 func compareDurations(a, b timedReason) int { return cmp.Compare(a.Duration, b.Duration) }
+
+// getHeldBytes returns the progress of the server at its last report. A repair after the download does not reduce it.
+func (p *serverProgress) getHeldBytes() int64 {
+	if p.DownloadedAt.IsZero() {
+		return p.VerifiedBytes
+	}
+	return p.TotalBytes
+}
 
 // getFinishTime returns when a server that is done became so.
 func (p *serverProgress) getFinishTime() time.Time {

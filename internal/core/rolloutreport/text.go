@@ -45,6 +45,14 @@ func (r *Report) DescribeState() string {
 	return fmt.Sprintf("%s after %s", r.State, duration)
 }
 
+// DescribeStart returns the time of the start or, if the tracker has missed that, its upper bound.
+func (r *Report) DescribeStart() string {
+	if r.IsPartial {
+		return "before " + fleetstatus.FormatTime(r.StartedAt)
+	}
+	return fleetstatus.FormatTime(r.StartedAt)
+}
+
 // DescribeCommand returns "publication" or "rollback".
 func (r *Report) DescribeCommand() string {
 	if r.IsRollback {
@@ -62,6 +70,9 @@ func (c Cause) Describe() string { return strings.ReplaceAll(string(c), "_", " "
 // ListFacts returns the headline of the report, as pairs of a label and a value.
 func (r *Report) ListFacts() [][]string {
 	release := fmt.Sprintf("%s (%s)", r.Release, fleetstatus.FormatSize(r.SizeBytes))
+	if r.TotalSizeBytes > 0 {
+		release = fmt.Sprintf("%s (%s in all variants, a mean of %s per server)", r.Release, fleetstatus.FormatSize(r.TotalSizeBytes), fleetstatus.FormatSize(r.SizeBytes))
+	}
 	if r.Channel != record.DefaultChannel {
 		release += " in channel " + r.Channel
 	}
@@ -72,11 +83,18 @@ func (r *Report) ListFacts() [][]string {
 			servers += fmt.Sprintf(", and %d more", r.ServerCount-r.DoneCount-len(names))
 		}
 	}
+	initiator := "by " + cmp.Or(r.Operator, "an unknown operator")
+	if r.RolledBackRelease != "" {
+		initiator = "after the plan of " + r.RolledBackRelease + " failed"
+	}
 	facts := [][]string{
 		{"Release", release},
-		{"Started", fmt.Sprintf("%s, %s by %s", fleetstatus.FormatTime(r.StartedAt), r.DescribeCommand(), cmp.Or(r.Operator, "an unknown operator"))},
+		{"Started", fmt.Sprintf("%s, %s %s", r.DescribeStart(), r.DescribeCommand(), initiator)},
 		{"Result", r.DescribeState()},
 		{"Servers", servers},
+	}
+	if len(r.SlowestServers) > 0 && r.SlowestServers[0].HasFailed {
+		facts = append(facts, []string{"Failure", r.SlowestServers[0].Name + ": " + cmp.Or(r.SlowestServers[0].Reason, "no reason reported")})
 	}
 	if r.MedianServer != nil && r.LastServer != nil {
 		facts = append(facts, []string{"Median server", r.MedianServer.describeTimes()}, []string{"Last server", r.LastServer.describeTimes()})
@@ -166,7 +184,7 @@ func (r *Report) ListTables() []Table {
 func FormatReport(report *Report, earlier []Report) string {
 	facts := report.ListFacts()
 	for _, other := range earlier {
-		facts = append(facts, []string{"Earlier", fmt.Sprintf("%s at %s, %s", other.DescribeCommand(), fleetstatus.FormatTime(other.StartedAt), other.DescribeState())})
+		facts = append(facts, []string{"Earlier", fmt.Sprintf("%s started %s, %s", other.DescribeCommand(), other.DescribeStart(), other.DescribeState())})
 	}
 	for _, fact := range facts {
 		fact[0] += ":"

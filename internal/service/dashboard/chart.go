@@ -32,6 +32,8 @@ type chartLine struct {
 type series struct {
 	name, class string
 	values      []float64 // one for each sample; NaN if unknown
+	// isRate is set if each value is a mean over the time before its sample.
+	isRate bool
 }
 
 // buildCharts returns the charts of progress and link use, or none without enough samples.
@@ -48,15 +50,15 @@ func buildCharts(report *rolloutreport.Report) []*chart {
 		return values
 	}
 	progress := buildChart("Progress", samples, 1, fleetstatus.FormatPercentage,
-		series{"slowest rack", "secondary", listValues(func(sample *rolloutreport.Sample) float64 { return sample.SlowestRackFraction })},
-		series{"verified", "primary", listValues(func(sample *rolloutreport.Sample) float64 { return sample.VerifiedFraction })},
-		series{"servers active", "tertiary", listValues(func(sample *rolloutreport.Sample) float64 { return sample.ActiveFraction })},
+		series{"slowest rack", "secondary", listValues(func(sample *rolloutreport.Sample) float64 { return sample.SlowestRackFraction }), false},
+		series{"verified", "primary", listValues(func(sample *rolloutreport.Sample) float64 { return sample.VerifiedFraction }), false},
+		series{"servers active", "tertiary", listValues(func(sample *rolloutreport.Sample) float64 { return sample.ActiveFraction }), false},
 	)
 	uplinks := computeRates(samples, listValues(func(sample *rolloutreport.Sample) float64 { return float64(sample.RackIngressBytes) }))
 	siteLink := computeRates(samples, listValues(func(sample *rolloutreport.Sample) float64 { return float64(sample.SiteLinkBytes) }))
-	lines := []series{{"mean rack uplink", "primary", uplinks}}
+	lines := []series{{"mean rack uplink", "primary", uplinks, true}}
 	if findMaxRate(siteLink) > 0 {
-		lines = slices.Insert(lines, 0, series{"busiest site link", "secondary", siteLink})
+		lines = slices.Insert(lines, 0, series{"busiest site link", "secondary", siteLink, true})
 	}
 	formatRate := func(rate float64) string { return fleetstatus.FormatSize(int64(rate)) + "/s" }
 	return []*chart{progress, buildChart("Link use", samples, roundUpAxis(findMaxRate(slices.Concat(uplinks, siteLink))), formatRate, lines...)}
@@ -110,11 +112,17 @@ func buildChart(title string, samples []rolloutreport.Sample, maxValue float64, 
 	for _, line := range lines {
 		scaled := chartLine{Name: line.name, Class: line.class, LastValue: "unknown"}
 		var points strings.Builder
+		addPoint := func(index int, value float64) {
+			fmt.Fprintf(&points, "%.1f,%.1f ", 100*samples[index].BusySeconds/endSeconds, 100-100*value/maxValue)
+		}
 		for index, value := range line.values {
 			isLast := index == len(samples)-1
 			isBeforeGap := !isLast && samples[index+1].IsAfterGap
+			if line.isRate && value == 0 && index > 0 && line.values[index-1] > 0 { // No byte has arrived since the previous sample.
+				addPoint(index-1, 0)
+			}
 			if !math.IsNaN(value) && (!isBeforeGap || !samples[index].IsAfterGap) {
-				fmt.Fprintf(&points, "%.1f,%.1f ", 100*samples[index].BusySeconds/endSeconds, 100-100*value/maxValue)
+				addPoint(index, value)
 			}
 			if (isLast || isBeforeGap) && points.Len() > 0 {
 				scaled.Segments = append(scaled.Segments, points.String())

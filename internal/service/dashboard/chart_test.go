@@ -24,3 +24,8 @@ func TestChartsOmitTheTimeThatTheTrackerMissed(t *testing.T) {
 	report.Samples = report.Samples[:4]
 	require.Equal(t, "unknown", buildCharts(report)[1].Lines[0].LastValue)
 }
+
+func TestChartShowsNoTrafficDuringAWait(t *testing.T) {
+	report := &rolloutreport.Report{Samples: []rolloutreport.Sample{{}, {BusySeconds: 10, RackIngressBytes: 10_000}, {BusySeconds: 40, RackIngressBytes: 10_000}}}
+	require.Equal(t, []string{"0.0,100.0 25.0,0.0 25.0,100.0 100.0,100.0 "}, buildCharts(report)[1].Lines[0].Segments)
+}

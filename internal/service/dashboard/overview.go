@@ -28,6 +28,8 @@ type overviewPage struct {
 	Charts   []*chart
 	// ReportURL is that of the rollout which Charts show.
 	ReportURL string
+	// IsTrafficUnknown is set if the tracker's counters lack a part of the rollout's traffic.
+	IsTrafficUnknown bool
 
 	Stragglers, Infrastructure, SiteLinks, Reports, History table
 }
@@ -40,9 +42,14 @@ type notice struct {
 func buildOverviewPage(base *page) (string, any) {
 	rollout, reports := base.Rollout, base.listReports()
 	base.Path, base.Title = overviewPath, string(rollout.Condition.Kind)
+	reportIndex := slices.IndexFunc(reports, func(report rolloutreport.Report) bool {
+		return rollout.Release != nil && report.IsOfRollout(rollout.Release)
+	})
+	// A tracker has no report of a rollout that it has missed.
+	isTrafficUnknown := rollout.Release != nil && (reportIndex < 0 || reports[reportIndex].IsTrafficUnknown)
 	view := &overviewPage{
-		page: base, Notices: listNotices(base), Sections: listSections(base),
-		Stragglers: buildStragglerTable(base), Infrastructure: buildInfrastructureTable(base), SiteLinks: buildSiteLinkTable(rollout, reports, base.query.Get("site")),
+		page: base, IsTrafficUnknown: isTrafficUnknown, Notices: listNotices(base), Sections: listSections(base),
+		Stragglers: buildStragglerTable(base), Infrastructure: buildInfrastructureTable(base), SiteLinks: buildSiteLinkTable(rollout, isTrafficUnknown, base.query.Get("site")),
 		History: buildHistoryTable(base, reports, maxRecentCount), Reports: buildReportTable(base, reports[:min(len(reports), maxRecentCount)]),
 	}
 	if len(reports) > maxRecentCount {
@@ -52,11 +59,8 @@ func buildOverviewPage(base *page) (string, any) {
 		return "overview.html", view
 	}
 	base.Title = fmt.Sprintf("%s %s %s", rollout.Condition.Kind, rollout.Release.Name, fleetstatus.FormatPercentage(rollout.GetFraction()))
-	for index := range reports {
-		if report := &reports[index]; report.IsOfRollout(rollout.Release) {
-			view.Charts, view.ReportURL = buildCharts(report), buildReportURL(base, report)
-			break
-		}
+	if reportIndex >= 0 {
+		view.Charts, view.ReportURL = buildCharts(&reports[reportIndex]), buildReportURL(base, &reports[reportIndex])
 	}
 	return "overview.html", view
 }
@@ -78,7 +82,11 @@ func listNotices(base *page) []notice {
 	}
 	for _, rollout := range base.Channel.Rollouts {
 		if rollout.Release.IsRollback {
-			notices = append(notices, notice{"", "Rolled back", "to " + rollout.ReleaseName + rollout.LastChange.Describe()})
+			cause := rollout.LastChange.Describe()
+			if rollout.Role == fleetstatus.RoleActive && base.Channel.RolledBackRelease != "" {
+				cause = ", since the plan of " + base.Channel.RolledBackRelease + " has failed"
+			}
+			notices = append(notices, notice{"", "Rolled back", "to " + rollout.ReleaseName + cause})
 		}
 	}
 	return notices
@@ -87,6 +95,18 @@ func listNotices(base *page) []notice {
 // IsMinority reports whether so few servers run release that the overview names them.
 func (p *overviewPage) IsMinority(release fleetstatus.ActiveRelease) bool {
 	return len(release.ServerNames) <= maxNamedCount && len(release.ServerNames) < len(p.Rollout.Servers)
+}
+
+// DescribeTraffic returns the copies of the release that have crossed link, and its current rate.
+func (p *overviewPage) DescribeTraffic(link fleetstatus.Link) string {
+	text := fmt.Sprintf("%.2f×", link.Copies)
+	if p.IsTrafficUnknown {
+		text = "unknown"
+	}
+	if link.BytesPerSecond > 0 {
+		text += " · " + fleetstatus.FormatRate(link.BytesPerSecond)
+	}
+	return text
 }
 
 // ListStates returns the states that any server has.
@@ -166,13 +186,13 @@ func buildInfrastructureTable(base *page) table {
 }
 
 // buildSiteLinkTable lists the links of site or, if it is empty, up to maxSiteLinkRowCount of all sites.
-func buildSiteLinkTable(rollout *fleetstatus.Rollout, reports []rolloutreport.Report, site string) table {
-	isTrafficUnknown := rollout.Release != nil && slices.ContainsFunc(reports, func(report rolloutreport.Report) bool {
-		return report.IsOfRollout(rollout.Release) && report.IsTrafficUnknown
-	})
+func buildSiteLinkTable(rollout *fleetstatus.Rollout, isTrafficUnknown bool, site string) table {
 	result := table{
 		Title: "Site links", EmptyText: "This release has crossed no site link.",
 		Columns: []column{{"Direction", "name"}, {"Rate", "number"}, {"This release", "number"}, {"Copies", "number"}},
+	}
+	if isTrafficUnknown {
+		result.EmptyText = "Unknown: this tracker has missed traffic of this release."
 	}
 	links := slices.DeleteFunc(slices.Clone(rollout.Links), func(link fleetstatus.Link) bool {
 		return link.Kind != fleetstatus.LinkSite || link.ReleaseBytes <= 0 && link.BytesPerSecond <= 0 || site != "" && link.From != site && link.To != site

@@ -48,7 +48,7 @@ func buildReportTable(base *page, reports []rolloutreport.Report) table {
 		}
 		duration := cmp.Or(report.DescribeDuration(), "unknown")
 		result.Rows = append(result.Rows, row{Key: url, URL: url, Cells: []string{
-			name, report.State.Describe(), fleetstatus.FormatTime(report.StartedAt), duration,
+			name, report.State.Describe(), report.DescribeStart(), duration,
 			fmt.Sprintf("%d of %d", report.DoneCount, report.ServerCount), report.LimitedBy.Describe(),
 		}})
 	}

@@ -1,0 +1,31 @@
+package rolloutreport
+
+import (
+	"rackswarm/internal/core/fleetstatus"
+	controller "rackswarm/internal/core/rollout"
+)
+
+// applyPlanFailures reports whether the controller has rolled back the plan of the open rollout, and marks the servers that have caused that.
+// The controller records the failure and the rollback in one change, so no snapshot has both the failure and the release.
+func (r *rollout) applyPlanFailures(snapshot *fleetstatus.Snapshot) bool {
+	report := &r.Report
+	state := snapshot.Controller.Channels[r.Key.Channel].FindRollout(report.Position)
+	if state == nil || state.Result != controller.ResultRolledBack {
+		return false
+	}
+	for _, failure := range snapshot.Controller.ListFailures(snapshot.State, r.Key.Channel, report.Position) {
+		server := r.Progress.Servers[failure.NodeName]
+		if server == nil || server.HasFailed {
+			continue
+		}
+		if server.IsDone {
+			report.DoneCount, report.ActivatedCount = report.DoneCount-1, max(report.ActivatedCount-1, 0)
+		}
+		if failure.Cause != "" {
+			report.FailedCount++
+		}
+		server.IsDone, server.HasFailed, server.Reason = false, true, fleetstatus.DescribeFailure(failure)
+	}
+	r.addSample(report.ActivatedCount, false)
+	return true
+}

@@ -1,0 +1,13 @@
+# The dashboard showed traffic that it had not observed
+
+**Found by.** A model, as an independent tester, on separate processes of the unchanged program.
+
+**Symptom.** After a tracker's restart, rack cards gave 0.82 copies. An idle fleet showed its last rates for a few seconds. A chart drew traffic while a rack was stopped. A killed rack made 115 kB of random data count as saved. A suspended tracker gave its return as the start.
+
+**Cause.** Only the table of site links checked `IsTrafficUnknown`, and only if a report existed. A rate is a mean over a window. The chart interpolated from the last rate across the wait, whose first sample could also be dropped. Bytes that a killed server had not reported counted as reused.
+
+**Fix.** Cards and table share one check, and a rollout without a report has unknown traffic. A link has a rate only while a node behind it downloads. The chart falls to 0 at the start of a wait. Unreported bytes count as transferred. A missed start reads `before TIME`.
+
+**Cost.** After a server's crash, the saved bytes can be up to 2% of the release too low.
+
+**Tests.** `TestRackCardShowsOnlyObservedTraffic`, `TestChartShowsNoTrafficDuringAWait`, `TestSampleBeforeAWaitIsKept`, `TestUnreportedBytesOfAKilledServerAreNotSaved`, `TestMissedStartIsAnUpperBound`
