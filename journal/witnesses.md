@@ -28,6 +28,7 @@ A record names up to 32 origins and 32 ordinary servers as voters, and up to fiv
 
 A confirmation needs all three conditions on the left. A resumption needs one on the right, which intersects the condition beside it; or else an answer from every voter.
 A process is continuous once it has caught up. One that has exited is not continuous again before it has the record. An exit is an announced departure, or a closed connection and a refused dial.
+A process that leaves an accepted connection unread for 3 s counts too, since it detects such a suspension itself, and stops being continuous.
 
 Answers count only from intact disks, and only a working group ends the loss of a disk. For emptied trackers, servers count only if they are continuous, which covers [a server's undetected snapshot](bugs/restored-server-counted-as-intact.md).
 
@@ -42,7 +43,7 @@ It covers emptied trackers, trackers on a snapshot and restarted servers. It tak
 | Situation | Second design | Now |
 |---|---|---|
 | Most servers are stopped or killed, and no origin runs | Exit code 0 | `unknown` |
-| An origin runs, and every server is silent | Exit code 0 | `unknown` |
+| An origin runs, and every server is cut off or without power | Exit code 0 | `unknown` |
 | Only nodes that have joined since the last operator's command run | Exit code 0 | `unknown`, until a voter returns or is removed |
 | Most trackers restart while an origin and a server are both down, and one of them is a witness | Resumed | They wait |
 | Most trackers restart after most servers have shut down cleanly, without a command since | Resumed | They wait |
@@ -68,6 +69,7 @@ Nodes keep that in memory only, so it can confirm commands again if an origin an
 - The first exhaustive test had no ephemeral nodes, no joins and no snapshot of a tracker, and each hid a loss.
 - Any origin was taken for a copy outside the trackers. A model cut off the host of a sole tracker and the origin: `rollback` exited with 0 there, and vanished with the host.
 - A member that had not joined its new group yet counted as restarted. If the leader's site was cut off within a second of the first command, the other two waited for its origin (`TestIsolatedSiteCannotPublish`). A process that was offered the first record has lost nothing.
+- A suspended server counted as cut off, so a fleet whose only server was under SIGSTOP confirmed nothing, although its origin ran.
 - A member that has kept running was taken for proof that no other group exists. The seeded simulation [found otherwise](bugs/lost-member-change-formed-two-groups.md).
 
 ## A returning site

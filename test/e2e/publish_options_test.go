@@ -69,10 +69,6 @@ func TestCopiesCountsOnlyLiveHolders(t *testing.T) {
 		publish.Wait().RequireFailure(t, 130, "is committed, but keep its source")
 	}
 	requireWaiting("the fleet knows only 2 nodes", "--copies", "3")
-	// An origin confirms no command alone while a server is silent.
-	fleet.StartAgent("ams", "r1", "--channel", "other")
-	fleet.WaitUntilRegistered()
-	fleet.MustRun("resume")
 	fleet.Agents[0].SendSignal(syscall.SIGSTOP)
 	requireWaiting("nearest from agent-1")
 	require.Equal(t, 1, mustPublish(t, fleet, WriteRelease(t, 2, smallSize), "--name", "v2", "--copies", "1").CopyCount)

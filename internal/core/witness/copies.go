@@ -21,7 +21,7 @@ type Holder struct {
 	// HasStoredVoters is set if it has stored the record at record.State.VotersPosition, or a descendant.
 	HasStoredVoters bool
 	// HasExited is set if the node cannot answer a Poll as a continuous process without the record: its
-	// process is known to have ended, or has the record and cannot store it. A closed connection proves neither.
+	// process is known to have ended or to be suspended, or has the record and cannot store it. A closed connection proves none of that.
 	HasExited bool
 	// IsColocated is set if the node is on the host of a sole tracker, and so can be lost with its disk.
 	IsColocated bool
@@ -73,8 +73,11 @@ func addName(set map[string]bool, name string, condition bool) {
 
 // IsComplete reports whether a majority of the witnesses, or else every reachable node, has stored the record.
 func (c *Copies) IsComplete() bool {
-	return 2*countPresent(c.voters.WitnessNames, c.stored) > len(c.voters.WitnessNames) || c.awaitedCount == 0
+	return 2*countPresent(c.voters.WitnessNames, c.stored) > len(c.voters.WitnessNames) || !c.HasAwaitedNodes()
 }
+
+// HasAwaitedNodes reports whether a reachable node has yet to store the record.
+func (c *Copies) HasAwaitedNodes() bool { return c.awaitedCount > 0 }
 
 // CheckDurable returns an error if a process could pass Poll.CheckQuorum without the record,
 // or if the only host with the record may be cut off from a running fleet.

@@ -170,3 +170,7 @@ func NewRecords(history []*record.Entry, after record.Position) *Records {
 	}
 	return records
 }
+
+// SuspensionTimeout is the time for which a process must ignore a connection to count as suspended. It then
+// detects that itself, and no longer says that it is continuous.
+const SuspensionTimeout = 3 * time.Second

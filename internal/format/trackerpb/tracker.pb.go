@@ -454,7 +454,7 @@ type Hello struct {
 	HasLostDisk bool `protobuf:"varint,7,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
 	// Its records are from a backup, or the newest is damaged, and no working group has confirmed a record since.
 	HasStaleDisk bool `protobuf:"varint,8,opt,name=has_stale_disk,json=hasStaleDisk,proto3" json:"has_stale_disk,omitempty"`
-	// The process has caught up with a tracker whose settings had is_group_working, and can store records.
+	// The process has caught up with a tracker whose settings had is_group_working, has not been suspended since, and can store records.
 	IsContinuous bool `protobuf:"varint,30,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
 	// The last values of Settings.process_id that the node has had from tracker_address, before another replaced them.
 	ReplacedProcessIds []uint64 `protobuf:"fixed64,31,rep,packed,name=replaced_process_ids,json=replacedProcessIds,proto3" json:"replaced_process_ids,omitempty"`

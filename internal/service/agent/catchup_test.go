@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -49,6 +50,20 @@ func TestRestartedServerCatchesUpWithALargeFleetWithoutATracker(t *testing.T) {
 		require.True(t, restarted.isCaughtUp())
 		require.LessOrEqual(t, network.remoteCallCount.Load(), int64(100+maxDirectRequestCount))
 	})
+}
+
+func TestSuspendedPeerDoesNotReplaceTheOrigin(t *testing.T) {
+	for _, wasSuspended := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newTestNetwork(t, 1, 2, fakeSession{wasSuspended: wasSuspended})
+			peers := network.nodes["r0:1"].peers
+			origin := topology.Member{Name: "origin", Address: "r0:0", IsOrigin: true} // Another node answers there.
+			peers.setFleet(topology.NewFleet(append(slices.Clone(peers.getFleet().ListMembers()), origin), nil))
+			restarted := network.restartNode("r0:1")
+			time.Sleep(time.Hour)
+			require.Equal(t, !wasSuspended, restarted.isCaughtUp())
+		})
+	}
 }
 
 func TestServerWithAnEmptyDiskIsNotPartOfItsOwnMajority(t *testing.T) {

@@ -46,6 +46,7 @@ type trackerSession interface {
 	WatchCaughtUp() <-chan struct{}
 	WatchRecordConfirmed() <-chan struct{}
 	WatchGroupConfirmed() <-chan struct{}
+	WasSuspended() bool
 	IsConnected() bool
 	CountEmptyNodes() int
 	IsEphemeral(name string) bool
@@ -184,7 +185,8 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	}
 	// Read first: a record that arrives during catch-up must not be missing from a caught-up response.
 	response := &agentpb.GossipResponse{
-		NodeName: g.peers.selfName, IsCaughtUp: g.isCaughtUp() && g.ledger.GetStoreError() == nil, HasLostDisk: g.hasLostDisk() || g.hasStaleDisk(),
+		NodeName: g.peers.selfName, IsCaughtUp: g.isCaughtUp() && !g.session.WasSuspended() && g.ledger.GetStoreError() == nil,
+		HasLostDisk:    g.hasLostDisk() || g.hasStaleDisk(),
 		EmptyNodeCount: uint32(g.session.CountEmptyNodes()), Answers: g.merged.listAnswers(request.GetMaxAnswerAgeMilliseconds()), HasAppliedPatch: offered != nil,
 	}
 	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrOtherFleet) {

@@ -28,6 +28,7 @@ type fakeSession struct {
 	recordConfirmed  chan struct{}
 	groupConfirmed   chan struct{}
 	isConnected      bool
+	wasSuspended     bool
 	trackerAddresses []string
 	emptyNodeCount   int
 }
@@ -37,6 +38,7 @@ func (fakeSession) IsEphemeral(string) bool                 { return false }
 func (s fakeSession) IsConnected() bool                     { return s.isConnected }
 func (s fakeSession) WatchRecordConfirmed() <-chan struct{} { return s.recordConfirmed }
 func (s fakeSession) WatchGroupConfirmed() <-chan struct{}  { return s.groupConfirmed }
+func (s fakeSession) WasSuspended() bool                    { return s.wasSuspended }
 func (s fakeSession) ListFleetTrackerAddresses() []string   { return s.trackerAddresses }
 
 func (s fakeSession) CountEmptyNodes() int { return s.emptyNodeCount }

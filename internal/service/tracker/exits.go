@@ -4,51 +4,71 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 // exitProbeTimeout bounds the dial by which a tracker verifies that the process of a node has ended.
 const exitProbeTimeout = time.Second
 
-// isConnectionRefused reports whether the host at address answers that no process listens there.
-func isConnectionRefused(ctx context.Context, address string) bool {
+// processState is what the host at the address of a node shows of its process.
+type processState uint8
+
+const (
+	processMayRun    processState = iota // it has answered, or its host has not
+	processEnded                         // the host has refused the connection
+	processSuspended                     // the host has accepted it, and the process has not read it within trackerpb.SuspensionTimeout
+)
+
+func probeProcess(ctx context.Context, address string) processState {
 	conn, err := (&net.Dialer{Timeout: exitProbeTimeout}).DialContext(ctx, "tcp", address)
-	if err == nil {
-		_ = conn.Close()
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return processEnded
 	}
-	return errors.Is(err, syscall.ECONNREFUSED)
+	stream, isConnected := conn.(*net.TCPConn)
+	if !isConnected {
+		return processMayRun
+	}
+	defer stream.Close()
+	if errors.Join(stream.CloseWrite(), stream.SetReadDeadline(time.Now().Add(trackerpb.SuspensionTimeout))) == nil {
+		if _, err := stream.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			return processSuspended
+		}
+	}
+	return processMayRun
 }
 
 // mayHaveExited reports whether the node has no session, and its last one did not time out.
 // A proxy closes the connections of running nodes too, and so does a node whose tracker's name has moved.
 func (n *node) mayHaveExited() bool { return n.witness.hasClosedSession || !n.witness.hasConnected }
 
-// probeExits returns the set of the voters of state that may have exited, and whose addresses now refuse connections.
-func (t *Tracker) probeExits(ctx context.Context, state record.State) map[string]bool {
+// probeVoters returns the process state of each voter of state that has neither stored its record nor departed.
+func (t *Tracker) probeVoters(ctx context.Context, state record.State) map[string]processState {
 	addresses := map[string]string{}
 	t.mutex.Lock()
 	for entry, known := range t.iterateMembers() {
 		isVoter := state.Voters.HasName(entry.GetName()) || state.PreviousVoters.HasName(entry.GetName())
-		if known.mayHaveExited() && !entry.GetHasDeparted() && isVoter {
+		if isVoter && !entry.GetHasDeparted() && known.witness.storedPosition.Compare(state.Position) < 0 {
 			addresses[entry.GetName()] = entry.GetAddress()
 		}
 	}
 	t.mutex.Unlock()
-	exited := map[string]bool{}
+	states := map[string]processState{}
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	for name, address := range addresses {
 		probes.Go(func() {
-			isRefused := t.isRefused(ctx, address)
+			found := t.probeProcess(ctx, address)
 			mutex.Lock()
 			defer mutex.Unlock()
-			exited[name] = isRefused
+			states[name] = found
 		})
 	}
 	probes.Wait()
-	return exited
+	return states
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -24,13 +23,12 @@ import (
 type fixture struct {
 	*Tracker
 
-	t          testing.TB
-	fleet      *credentialstest.Fleet
-	ownAddress string // at which a probe reaches the tracker; "production:7070" if empty
-	directory  string
-	peers      []*fakeNode // connected
-	// deadAddresses refuse connections.
-	deadAddresses []string
+	t             testing.TB
+	fleet         *credentialstest.Fleet
+	ownAddress    string // at which a probe reaches the tracker; "production:7070" if empty
+	directory     string
+	peers         []*fakeNode             // connected
+	processStates map[string]processState // by address
 }
 
 // fakeNode is the node side of the protocol.
@@ -61,7 +59,7 @@ type fakeNode struct {
 
 func newFixture(tb testing.TB) *fixture {
 	tb.Helper()
-	f := &fixture{t: tb, fleet: credentialstest.NewFleet(tb)}
+	f := &fixture{t: tb, fleet: credentialstest.NewFleet(tb), processStates: map[string]processState{}}
 	f.restart(tb.TempDir())
 	return f
 }
@@ -73,7 +71,7 @@ func (f *fixture) restart(directory string) {
 	f.Tracker, err = New(Config{StateDirectory: directory, Credentials: f.fleet.Node, Ledger: ledger, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f.t, err)
 	f.directory, f.peers = directory, nil
-	f.isRefused = func(_ context.Context, address string) bool { return slices.Contains(f.deadAddresses, address) }
+	f.probeProcess = func(_ context.Context, address string) processState { return f.processStates[address] }
 }
 
 func newFakeNode(name, address string) *fakeNode {

@@ -46,7 +46,7 @@ func (f *fixture) startOrigin(name string) *fakeNode {
 func (f *fixture) kill(nodes ...*fakeNode) {
 	for _, peer := range nodes {
 		f.disconnect(peer)
-		f.deadAddresses = append(f.deadAddresses, peer.member.Address)
+		f.processStates[peer.member.Address] = processEnded
 	}
 }
 
@@ -135,8 +135,10 @@ func TestClosedConnectionIsNoExit(t *testing.T) {
 		f.disconnect(nodes[1])
 		committed := f.commitCommand()
 		require.ErrorContains(t, f.waitForCopies(t.Context(), committed), "none of the servers node-001 has stored it")
-		f.deadAddresses = append(f.deadAddresses, nodes[1].member.Address)
-		require.NoError(t, f.waitForCopies(t.Context(), committed))
+		for _, state := range []processState{processEnded, processSuspended} {
+			f.processStates[nodes[1].member.Address] = state
+			require.NoError(t, f.waitForCopies(t.Context(), committed))
+		}
 	})
 }
 

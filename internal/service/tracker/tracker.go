@@ -65,7 +65,7 @@ type Tracker struct {
 	controller   controller
 	events       *eventlog.Service
 	handshakes   handshakeQueue
-	isRefused    func(ctx context.Context, address string) bool // isConnectionRefused, except in tests
+	probeProcess func(ctx context.Context, address string) processState // replaced in tests
 
 	// First messages have their own budget, so that new connections delay no open session.
 	helloBudget, sessionBudget *transport.MessageBudget
@@ -124,7 +124,7 @@ func New(config Config) (*Tracker, error) {
 		reports:              openReportStore(config.StateDirectory, config.Logger),
 		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}, reportOrder: reportOrder{}},
 		counters:             newCounters(),
-		isRefused:            isConnectionRefused,
+		probeProcess:         probeProcess,
 		handshakes:           transport.NewHandshakeQueue(trackerpb.StreamProtocol),
 		helloBudget:          transport.NewMessageBudget(messageBudgetSize),
 		sessionBudget:        transport.NewMessageBudget(messageBudgetSize),

@@ -161,18 +161,18 @@ func (t *Tracker) checkAnyNodeReachable() error {
 
 // waitForCopies returns once committed is durable, and either has all the copies that it awaits or witnessTimeout has passed.
 func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) error {
-	var exited map[string]bool
+	var probed map[string]processState
 	for deadline := time.Now().Add(witnessTimeout); ; {
 		hasTimedOut := !time.Now().Before(deadline)
-		copies, nodeCount := t.countCopies(committed, exited, hasTimedOut)
+		copies, nodeCount := t.countCopies(committed, probed, hasTimedOut)
 		err := copies.CheckDurable()
 		// A recovery is the way out for a fleet whose servers are gone, so one node suffices for it.
 		if committed.State.Action == record.ActionRecoverGroup && !errors.Is(err, witness.ErrNoCopy) {
 			err = nil
 		}
 		switch {
-		case err != nil && exited == nil && (hasTimedOut || copies.IsComplete()):
-			exited = t.probeExits(ctx, committed.State)
+		case err != nil && probed == nil && (hasTimedOut || !copies.HasAwaitedNodes()):
+			probed = t.probeVoters(ctx, committed.State)
 		case err == nil && (hasTimedOut || copies.IsComplete()):
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
@@ -186,8 +186,8 @@ func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) e
 	}
 }
 
-// countCopies takes exited from probeExits. It also sets missedPosition if hasTimedOut.
-func (t *Tracker) countCopies(committed *record.Record, exited map[string]bool, hasTimedOut bool) (copies *witness.Copies, nodeCount int) {
+// countCopies takes probed from probeVoters. It also sets missedPosition if hasTimedOut.
+func (t *Tracker) countCopies(committed *record.Record, probed map[string]processState, hasTimedOut bool) (copies *witness.Copies, nodeCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state := committed.State
@@ -201,7 +201,7 @@ func (t *Tracker) countCopies(committed *record.Record, exited map[string]bool, 
 		}
 		// No Poll relies on the exit of a node that is no voter.
 		isVoter := state.Voters.HasName(name) || state.PreviousVoters.HasName(name)
-		return hasStored, known.mayHaveExited() && (exited[name] || !isVoter) || includesCommitted(known.witness.unstoredPosition)
+		return hasStored, known.mayHaveExited() && (probed[name] == processEnded || !isVoter) || probed[name] == processSuspended || includesCommitted(known.witness.unstoredPosition)
 	}), len(t.nodes)
 }
 

@@ -82,6 +82,7 @@ type Session struct {
 	markRecordConfirmed func()
 	groupConfirmed      chan struct{}
 	markGroupConfirmed  func()
+	suspension          suspensionDetector
 
 	saveMutex     sync.Mutex // orders the writes of the peer list; taken before mutex
 	isSaveFailing bool
@@ -140,6 +141,7 @@ func (s *Session) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.runStreams(ctx) })
 	workers.Go(func() { s.storeRecords(ctx) })
+	workers.Go(func() { s.suspension.run(ctx) })
 	limiter := rate.NewLimiter(rate.Every(minSaveInterval), saveBurstCount)
 	for ctx.Err() == nil && s.saveRequests.Wait(ctx) {
 		_ = limiter.Wait(ctx) // on cancellation, save without delay

@@ -187,7 +187,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
 			Member: member, InstanceId: c.session.instanceID, HasLostDisk: c.session.config.HasLostDisk != nil && c.session.config.HasLostDisk(),
 			HasStaleDisk:   c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(),
-			IsContinuous:   wakeup.IsClosed(c.session.groupConfirmed) && ledger.GetStoreError() == nil,
+			IsContinuous:   wakeup.IsClosed(c.session.groupConfirmed) && !c.session.WasSuspended() && ledger.GetStoreError() == nil,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
 			AcceptsCompressedMembership: true, ReplacedProcessIds: c.processIDs[:max(0, len(c.processIDs)-1)],
 		}}, false)
@@ -206,6 +206,9 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		case message := <-messages:
 			err = c.handleMessage(message)
 		case <-c.reportTimer.C:
+			if c.session.WasSuspended() {
+				c.checkCaughtUp()
+			}
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
 		case written := <-c.flushRequests:
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
@@ -299,6 +302,7 @@ func (c *connection) checkCaughtUp() {
 		}
 		if c.session.markCaughtUp(); c.settings.GetIsGroupWorking() && !c.settings.GetIsLedgerEmpty() {
 			c.session.markGroupConfirmed()
+			c.session.suspension.markConfirmed()
 		}
 	}
 }
