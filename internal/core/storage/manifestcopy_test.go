@@ -3,6 +3,7 @@ package storage
 import (
 	"os"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,19 @@ func TestScrubSavesTheSecondCopyOfAnOpenManifest(t *testing.T) {
 	require.NoError(t, d.Close())
 	flipByte(t, d.store.getManifestPath(d.id), 3)
 	require.Contains(t, reopenStore(t, d.store).GetInventory().CompleteReleases, d.id)
+}
+
+func TestDeletionWaitsForAWriteOfTheMetadataOfItsRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openTemporaryStore(t)
+		previous := installClosed(t, store, newModelFixture(1))
+		installRelease(t, store, newModelFixture(2))
+		require.True(t, store.claimUnchangedRelease(previous.id, store.getClosedState(previous.id).openCount))
+		result := make(chan error)
+		go func() { result <- collectAllBut(store) }()
+		synctest.Wait()
+		store.endUnchangedClaim(previous.id)
+		require.NoError(t, <-result)
+		require.NoDirExists(t, previous.directory)
+	})
 }

@@ -140,6 +140,12 @@ func (s *Store) claimRelease(id manifest.Digest, maxClass retention.Class) (stat
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// A refusal would make an eviction choose a more valuable release.
+	for ended := s.metadataClaims[id]; ended != nil; ended = s.metadataClaims[id] {
+		s.mutex.Unlock()
+		<-ended
+		s.mutex.Lock()
+	}
 	if s.claims[id] != nil || s.getClassLocked(id) > maxClass {
 		return closedState{}, false
 	}
@@ -163,6 +169,7 @@ func (s *Store) claimUnchangedRelease(id manifest.Digest, openCount uint64) (isG
 		return false
 	}
 	s.claims[id] = make(chan struct{})
+	s.metadataClaims[id] = s.claims[id]
 	return true
 }
 
@@ -171,4 +178,5 @@ func (s *Store) endUnchangedClaim(id manifest.Digest) {
 	defer s.mutex.Unlock()
 	close(s.claims[id])
 	delete(s.claims, id)
+	delete(s.metadataClaims, id)
 }

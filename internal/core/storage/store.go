@@ -131,13 +131,15 @@ type Store struct {
 	deletionSlot  *semaphore.Weighted
 	reportedTrash map[string]bool
 
-	mutex     sync.Mutex
-	releases  map[manifest.Digest]*Release // open, or being opened or closed
-	closed    map[manifest.Digest]closedState
-	unsealed  map[manifest.Digest]unsealedFiles // of closed rollback releases
-	layouts   map[manifest.Digest]*cachedLayout
-	claims    map[manifest.Digest]chan struct{} // closed when the claim ends
-	activated map[string]manifest.Digest        // by channel: the target that its symlink should have
+	mutex    sync.Mutex
+	releases map[manifest.Digest]*Release // open, or being opened or closed
+	closed   map[manifest.Digest]closedState
+	unsealed map[manifest.Digest]unsealedFiles // of closed rollback releases
+	layouts  map[manifest.Digest]*cachedLayout
+	claims   map[manifest.Digest]chan struct{} // closed when the claim ends
+	// metadataClaims has those of claims that claimUnchangedRelease has granted.
+	metadataClaims map[manifest.Digest]chan struct{}
+	activated      map[string]manifest.Digest // by channel: the target that its symlink should have
 	// activatedIDs caches the values of activated, or is nil.
 	activatedIDs map[manifest.Digest]bool
 	policy       *retention.Policy
@@ -172,6 +174,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		unsealed:           make(map[manifest.Digest]unsealedFiles),
 		layouts:            make(map[manifest.Digest]*cachedLayout),
 		claims:             make(map[manifest.Digest]chan struct{}),
+		metadataClaims:     make(map[manifest.Digest]chan struct{}),
 		manifestErrorTimes: make(map[manifest.Digest]time.Time),
 		scanErrorTimes:     make(map[manifest.Digest]time.Time),
 	}

@@ -32,8 +32,8 @@ type linkedFile struct {
 }
 
 // UnshareFiles gives each retained release its own copy of the files that it shares with another by a hard link, so that
-// a write to one cannot reach the other. It waits for free space, and evicts nothing. It returns once no such file
-// remains, or ctx has ended. With a SharingThreshold, it only removes the remains of an interrupted call.
+// a write to one cannot reach the other. It waits for free space, and evicts nothing. It returns once no releases
+// share a file, or ctx has ended. With a SharingThreshold, it only removes the remains of an interrupted call.
 func (s *Store) UnshareFiles(ctx context.Context) {
 	ids, _ := s.ListReleases() // A leftover is also removed by the next activation or deletion.
 	for _, id := range ids {
@@ -53,7 +53,8 @@ func (s *Store) UnshareFiles(ctx context.Context) {
 			cancel()
 		}
 		for _, file := range files {
-			if time.Since(damageTimes[file.status]) < maxClosedCheckDelay { // A repair changes the status.
+			// A repair changes the status, and a later command may select cache.
+			if file.priority.Class < retention.ClassUpload || time.Since(damageTimes[file.status]) < maxClosedCheckDelay {
 				continue
 			}
 			copyErr := s.unshareFile(ctx, file)
@@ -73,23 +74,21 @@ func (s *Store) UnshareFiles(ctx context.Context) {
 // release keeps the inode, since its service may have the file open.
 func (s *Store) listFilesToUnshare() (files []linkedFile, err error) {
 	ids, err := s.ListReleases()
+	var loadErr error
 	for _, id := range ids {
-		priority := s.getPriority(id)
-		if priority.Class < retention.ClassUpload {
-			continue
-		}
-		l, loadErr := s.loadLayout(id)
-		if loadErr != nil && !errors.Is(loadErr, fs.ErrNotExist) {
-			err = loadErr
-		}
-		if loadErr != nil {
+		l, layoutErr := s.loadLayout(id)
+		if layoutErr != nil {
+			loadErr = layoutErr
 			continue
 		}
 		for index := range l.manifest.Files {
 			if status, _ := statFile(l.getFinalPath(index)); status.mode.IsRegular() && status.linkCount > 1 {
-				files = append(files, linkedFile{l, index, status, priority, s.isActivated(id)})
+				files = append(files, linkedFile{l, index, status, s.getPriority(id), s.isActivated(id)})
 			}
 		}
+	}
+	if len(files) > 0 { // Their other links may be in a release whose manifest has yet to be restored.
+		err = cmp.Or(err, loadErr)
 	}
 	slices.SortStableFunc(files, func(a, b linkedFile) int { return b.priority.Compare(a.priority) })
 	ownerIDs, activeOwnerIDs := map[uint64]manifest.Digest{}, map[uint64]manifest.Digest{}
