@@ -120,7 +120,7 @@ func (a *Activator) killInterruptedHook(stored *history) {
 	if stored.HookRunID == "" && !stored.State.HookState.IsUnfinished() {
 		return
 	}
-	if err := killHookProcesses(a.computeHookID(stored.State.Current, stored.HookRunID)); err != nil {
+	if err := (&hookProcesses{id: a.computeHookID(stored.State.Current, stored.HookRunID)}).killAll(); err != nil {
 		a.config.Logger.Warn("interrupted activation hook not stopped", "error", err)
 	}
 }

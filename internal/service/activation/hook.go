@@ -6,15 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"rackswarm/internal/support/timerslack"
-	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -88,7 +84,11 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 		"RACKSWARM_CHANNEL="+input.channel, "RACKSWARM_PREVIOUS_RELEASE_NAME="+input.previousName, "RACKSWARM_RELEASE_VARIANT="+input.variant, hookIDVariable+"="+input.id)
 	command.Stdout, command.Stderr = supervisor.hookOutput, supervisor.hookOutput
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
+	processes := &hookProcesses{id: input.id}
+	command.Cancel = func() error {
+		_, _ = processes.listRunning() // The signal orphans the children. killAll reports a failure.
+		return syscall.Kill(-command.Process.Pid, syscall.SIGTERM)
+	}
 	command.WaitDelay = hookKillDelay
 
 	// A service that the hook starts must not inherit the agent's timer slack.
@@ -100,7 +100,7 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 	}
 	supervisor.attach(command.Process.Pid)
 	if err = waitForExit(ctx, command); err != nil && ctx.Err() != nil {
-		err = errors.Join(fmt.Errorf("timed out after %s", timeout), killHookProcesses(input.id))
+		err = errors.Join(fmt.Errorf("timed out after %s", timeout), processes.killAll())
 	} else {
 		supervisor.detach()
 	}
@@ -125,29 +125,4 @@ func waitForExit(ctx context.Context, command *exec.Cmd) error {
 		time.AfterFunc(2*hookKillDelay, func() { results <- ctx.Err() })
 	})()
 	return <-results
-}
-
-// killHookProcesses returns once no process has id in its environment.
-func killHookProcesses(id string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), killTimeout)
-	defer cancel()
-	for {
-		processes, err := procfs.AllProcs()
-		if err != nil {
-			return fmt.Errorf("list the processes of the hook: %w", err)
-		}
-		processes = slices.DeleteFunc(processes, func(process procfs.Proc) bool {
-			variables, _ := process.Environ() // fails for a process that has exited, or belongs to another user
-			return !slices.Contains(variables, hookIDVariable+"="+id) || process.PID == os.Getpid()
-		})
-		if len(processes) == 0 {
-			return nil
-		}
-		for _, process := range processes {
-			_ = syscall.Kill(process.PID, syscall.SIGKILL) // the next pass finds a survivor
-		}
-		if !wakeup.Sleep(ctx, killPollInterval) {
-			return fmt.Errorf("process %d of the hook still runs %s after SIGKILL", processes[0].PID, killTimeout)
-		}
-	}
 }

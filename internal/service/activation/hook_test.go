@@ -44,7 +44,7 @@ func TestServerStartedByHookMayWriteAfterTheHookHasExited(t *testing.T) {
 }
 
 func TestCancelledHookLeavesNoProcess(t *testing.T) {
-	for name, prefix := range map[string]string{"child": "", "child in a new session": "setsid", "child without environment": "env -i"} {
+	for name, prefix := range map[string]string{"child": "", "child in a new session": "setsid", "child without environment": "env -i", "child in a new session without environment": "setsid env -i"} {
 		t.Run(name, func(t *testing.T) {
 			input := newHookInput(t)
 			ctx, cancel := context.WithCancel(t.Context())
