@@ -21,7 +21,9 @@ func (o *Operator) RetryHooks(ctx context.Context, names []string) (rollout *Rol
 		if snapshot, err = o.trackers.GetSnapshot(ctx); err != nil {
 			return fmt.Errorf("%w: cannot list the servers: %w", ErrUnchanged, err)
 		}
-		channel.retryHooks(selectors)
+		if err := channel.retryHooks(selectors); err != nil {
+			return err
+		}
 		return o.checkSelectors(ctx, selectors)
 	})
 	if err != nil {
@@ -58,8 +60,9 @@ func buildServerSelectors(names []string) (selectors []record.Selector) {
 
 // retryHooks requests a retry on the servers of selectors, each of which names one, or on all if there
 // is none. Earlier requests to other servers stay in the record, since those may have yet to act on them.
-func (c *channelEdit) retryHooks(selectors []record.Selector) {
-	requests := c.EarlierHookRetries
+// Beyond the limit, it drops only those from before the active release.
+func (c *channelEdit) retryHooks(selectors []record.Selector) error {
+	requests := slices.Clone(c.EarlierHookRetries)
 	for _, selector := range c.HookRetrySelectors {
 		requests = append(requests, record.HookRetry{Position: c.HookRetryPosition, Server: selector.Server})
 	}
@@ -69,6 +72,12 @@ func (c *channelEdit) retryHooks(selectors []record.Selector) {
 	requests = slices.DeleteFunc(requests, func(request record.HookRetry) bool {
 		return len(selectors) == 0 || slices.Contains(selectors, record.Selector{Server: request.Server})
 	})
-	c.EarlierHookRetries = append([]record.HookRetry(nil), requests[max(len(requests)-record.MaxCanaryCount, 0):]...)
+	droppedCount := max(len(requests)-record.MaxCanaryCount, 0)
+	if droppedCount > 0 && (c.Active == nil || requests[droppedCount-1].Position.Compare(c.Active.Position) > 0) {
+		return fmt.Errorf("%d earlier requests to named servers exceed the limit of %d for one release; run retry-hook without names, which replaces them",
+			len(requests), record.MaxCanaryCount)
+	}
+	c.EarlierHookRetries = append([]record.HookRetry(nil), requests[droppedCount:]...)
 	c.next.Action, c.HookRetryPosition, c.HookRetrySelectors = record.ActionRetryHook, c.next.Position, selectors
+	return nil
 }
