@@ -253,8 +253,11 @@ func (d *trackerDiscovery) listHeads(ctx context.Context, includesStrays bool) (
 		}
 	}
 	heads := record.ListHeads(records...)
+	if includesStrays {
+		return heads, d.checkStraysKnown(heads)
+	}
 	for _, head := range heads {
-		if !includesStrays && trackerclient.CheckSameFleet(head, d.newest) != nil && d.client.HasUnlistedMember(ctx, d.answered, head) {
+		if trackerclient.CheckSameFleet(head, d.newest) != nil && d.client.HasUnlistedMember(ctx, d.answered, head) {
 			return nil, fmt.Errorf("most servers follow the trackers %q, which are running; correct the servers' --tracker flags, or use --merge-strays", head.State.Trackers.Addresses)
 		}
 	}

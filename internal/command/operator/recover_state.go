@@ -19,8 +19,9 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 	next.Lineage, next.SelectedHistoryID = record.NewLineage(heads...), selected.GetHistoryID()
 	next.Position.Nonce = max(next.Position.Nonce, movedNonceStep*(record.MaxEarlierCanaryCount+2))
 	discarded, revokedSerials := slices.DeleteFunc(slices.Clone(heads), func(head *record.Record) bool { return head == selected }), selected.RevokedSerials
+	var discardedNames []record.NameTable
 	for _, head := range discarded {
-		next.Names = next.Names.Merge(head.State.Names)
+		next.Names, discardedNames = next.Names.MergeDiscarded(head.State.Names), append(discardedNames, head.State.Names)
 		if union := record.MergeNames(revokedSerials, head.RevokedSerials); len(union) > len(revokedSerials) {
 			revokedSerials, next.RevocationList = union, append(next.RevocationList, head.State.RevocationList...)
 		}
@@ -43,6 +44,7 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 			return channel.discardVersions(versions, selected.State.Names, releaseNames[name], lastActivation)
 		})(next))
 	}
+	next.Names = next.Names.MarkDiscarded(selected.State.Names, discardedNames, next.Position)
 	next.Action, next.ActionChannel = record.ActionRecoverGroup, ""
 	return errors.Join(problems...)
 }
@@ -110,14 +112,14 @@ func listTargets(channel record.Channel) (releases []record.Release) {
 	return releases
 }
 
-// bindReleases returns the recent releases of versions: the active ones first, and then the highest position first.
+// bindReleases returns the recent releases of versions: those of the first, the active ones of the others, and then the highest position first.
 // One whose name is bound to other content is renamed to NAME~DIGEST.
 func (c *channelEdit) bindReleases(versions []record.Channel) []record.Release {
 	var active, others []record.Release
-	for _, version := range versions {
+	for index, version := range versions {
 		for _, release := range version.Recent {
 			list := &others
-			if isNamed(version.Active, release.Name) {
+			if index == 0 || isNamed(version.Active, release.Name) {
 				list = &active
 			}
 			if binding, _ := c.next.Names.FindBinding(c.next.ActionChannel, release.Name); binding.HasContent() && !binding.Matches(release) {

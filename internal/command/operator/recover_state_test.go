@@ -222,3 +222,15 @@ func TestRecoveryReachesARevertedCanaryThatSkippedTheChosenRelease(t *testing.T)
 	require.True(t, isNamed(active, "v2"))
 	require.Positive(t, active.Position.Compare(failedPosition))
 }
+
+func TestRecentReleasesOfTheSelectedHistoryKeepTheirEntries(t *testing.T) {
+	common := new(testHistory).publishRelease("v1", "1").publishRelease("v2", "2")
+	selected, discarded := common.fork().commitRelease(record.DefaultChannel, "checkpoint", "c", true).publishRelease("v3", "3"), common.fork()
+	findRecent(selected.GetChannel(record.DefaultChannel), "checkpoint").IsOnlyStaged = true
+	for index := range record.MaxRecentCount {
+		discarded.publishRelease(fmt.Sprint("x", index), fmt.Sprint("x", index))
+	}
+	state, err := recoverByID(selected, discarded.publishRelease("v1", "1"))
+	require.NoError(t, err)
+	require.Equal(t, selected.GetChannel(record.DefaultChannel).Recent[1:], state.GetChannel(record.DefaultChannel).Recent[1:4])
+}

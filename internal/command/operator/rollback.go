@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"rackswarm/internal/format/record"
@@ -99,12 +98,8 @@ func (o *Operator) findReleaseIn(ctx context.Context, channel record.Channel, na
 	if err != nil {
 		return nil, err
 	}
-	binding, _ := head.Newest.GetState().Names.FindBinding(o.channel, name)
-	for _, stored := range slices.Backward(history) {
-		// A discarded history may have given the name to other files.
-		if release := findRecent(stored.State.GetChannel(o.channel), name); release != nil && (!binding.HasContent() || binding.Matches(*release)) {
-			return release, nil
-		}
+	if release := head.Newest.GetState().FindInHistory(history, o.channel, name); release != nil {
+		return release, nil
 	}
 	if release := o.findRetainedRelease(ctx, name); release != nil {
 		return release, nil

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"time"
 
 	"rackswarm/internal/format/credentials"
@@ -120,10 +119,8 @@ func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *tracke
 	if err != nil {
 		return nil, err
 	}
-	for _, stored := range slices.Backward(history) {
-		if release := stored.State.GetChannel(channel).FindCommittedRelease(name); release != nil {
-			return release, nil
-		}
+	if release := state.FindInHistory(history, channel, name); release != nil {
+		return release, nil
 	}
 	snapshot, err := trackers.GetSnapshot(ctx)
 	if err != nil {

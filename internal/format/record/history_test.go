@@ -83,3 +83,16 @@ func TestLedgerPrunesToItsOwnSizeLimit(t *testing.T) {
 	}
 	require.Len(t, ledger.ListHistory(), 3+minWholeCount)
 }
+
+// The lineage names no hash of such a record, so only the group and the epoch of its segments can show a fork.
+func TestRecoveredSideIsAForkBeyondTheLineage(t *testing.T) {
+	ancestor := deriveUnsigned(Position{Generation: 1, Sequence: 1}, 1, nil)
+	paused := appendRecords(ancestor, ActionLimit, 1)
+	paused.State.Limits.IsPaused = true
+	newest := deriveUnsigned(Position{Generation: 1, Epoch: 1, Sequence: 1}, 2, ancestor)
+	for range MaxCommandCount + 2 {
+		newest = deriveUnsigned(Position{Generation: 1, Epoch: 1, Sequence: newest.State.Position.Sequence + 1}, 2, newest)
+	}
+	newest.State.SettingsPosition = newest.State.Position
+	require.True(t, newest.ConflictsWith(paused))
+}

@@ -189,3 +189,23 @@ func TestListCorrectsACheckpointThatItTookForActivated(t *testing.T) {
 	require.False(t, list[0].isOnlyStaged)
 	require.True(t, list[1].isOnlyStaged)
 }
+
+func TestDiscardedReleasesRankBelowAllOthers(t *testing.T) {
+	f := newDecisionFixture("a")
+	var selected, all record.NameTable
+	for _, name := range []string{"v1", "v2", "x1", "x2", "x3", "x4"} {
+		if all = all.Bind("a", *f.publishRelease("a", name)); name[0] == 'v' {
+			selected = all
+		}
+	}
+	markers := all.MarkDiscarded(selected, nil, record.Position{Epoch: 1, Sequence: 1}).IndexDiscardMarkers()
+	listRetained := func() []string { return listNames(f.list.markDiscarded(markers).listNewest("a", 3)) }
+	require.Equal(t, []string{"v2", "v1", "x4", "x3", "x2"}, listRetained())
+
+	f.state.Position = record.Position{Epoch: 1, Sequence: 1}
+	f.publishRelease("a", "x1")
+	require.Equal(t, []string{"x1", "v2", "v1", "x4", "x3", "x2"}, listRetained(), "a rollback selects a discarded release")
+	f.publishRelease("a", "v3")
+	f.publishRelease("a", "v4")
+	require.Equal(t, []string{"v4", "v3", "x1"}, listRetained())
+}

@@ -35,6 +35,8 @@ type listEntry struct {
 	// isOnlyStaged is set if the commit at Position staged the release, and no command activated it.
 	// An earlier activation of the release keeps its own entry, and so its rank.
 	isOnlyStaged bool
+	// isDiscarded is the result of record.DiscardMarkers.IsDiscarded. It is not stored, since every record has the markers.
+	isDiscarded bool
 	// selectedAt is when this node learned of SelectedPosition, which is after that command began.
 	selectedAt time.Time
 	// wasComplete is set once the node has had every piece since then.
@@ -85,15 +87,22 @@ func (l releaseList) addChannel(name string, channel record.Channel, retainedCou
 		}
 	}
 	slices.SortStableFunc(l, func(a, b listEntry) int { return b.Position.Compare(a.Position) })
+	return l.deleteExcess(name, named, retainedCount)
+}
 
+// deleteExcess removes from l the entries of the channel called name that exceed maxExpiredCount, except for those of named.
+func (l releaseList) deleteExcess(name string, named []*record.Release, retainedCount int) releaseList {
 	uploadCount, activatedCounts, stagedCounts := 0, map[manifest.Digest]int{}, map[manifest.Digest]int{}
+	discardedCounts := map[manifest.Digest]int{}
 	isCounted := map[record.Position]bool{} // The variants of a release count once.
 	return slices.DeleteFunc(l, func(entry listEntry) bool {
 		if entry.channel != name {
 			return false
 		}
 		nameCounts, digest := activatedCounts, entry.JoinVariants().ManifestDigest
-		if entry.isOnlyStaged {
+		if entry.isDiscarded {
+			nameCounts = discardedCounts
+		} else if entry.isOnlyStaged {
 			nameCounts = stagedCounts
 		}
 		switch {
@@ -126,9 +135,10 @@ func (l releaseList) findSelectionTime(release *record.Release) (selectedAt time
 
 // listNewest returns the releases of channel that have its last contentCount activated contents,
 // and then those that were only staged and are among its last contentCount contents of any kind.
+// Discarded releases count towards neither. The last contentCount of them follow, until as many later contents are committed.
 func (l releaseList) listNewest(channel string, contentCount int) []record.Release {
-	var activated, staged []record.Release
-	isActivated, isCommitted := map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
+	var activated, staged, discarded []record.Release
+	isActivated, isCommitted, isDiscarded := map[manifest.Digest]bool{}, map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
 	addContent := func(isListed map[manifest.Digest]bool, digest manifest.Digest) bool {
 		if len(isListed) < contentCount {
 			isListed[digest] = true
@@ -139,13 +149,29 @@ func (l releaseList) listNewest(channel string, contentCount int) []record.Relea
 		if entry.channel != channel || entry.isUpload {
 			continue
 		}
-		if digest := entry.JoinVariants().ManifestDigest; addContent(isCommitted, digest) && entry.isOnlyStaged {
+		if digest := entry.JoinVariants().ManifestDigest; entry.isDiscarded {
+			if len(isCommitted) < contentCount && addContent(isDiscarded, digest) {
+				discarded = append(discarded, entry.Release)
+			}
+		} else if addContent(isCommitted, digest) && entry.isOnlyStaged {
 			staged = append(staged, entry.Release)
 		} else if !entry.isOnlyStaged && addContent(isActivated, digest) {
 			activated = append(activated, entry.Release)
 		}
 	}
-	return append(activated, staged...)
+	return slices.Concat(activated, staged, discarded)
+}
+
+// markDiscarded returns the list with isDiscarded as markers have it.
+func (l releaseList) markDiscarded(markers record.DiscardMarkers) releaseList {
+	if len(markers) == 0 && !slices.ContainsFunc(l, func(entry listEntry) bool { return entry.isDiscarded }) {
+		return l
+	}
+	l = slices.Clone(l)
+	for index := range l {
+		l[index].isDiscarded = markers.IsDiscarded(l[index].channel, &l[index].Release)
+	}
+	return l
 }
 
 // markComplete returns the list with wasComplete for the committed releases of completed. That has their selected positions by ID.

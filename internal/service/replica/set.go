@@ -172,7 +172,7 @@ func (s *Set) loadState() {
 			state = markOnlyStaged(state, *offered)
 			s.addToList(state)
 		}
-		s.storeList(s.list.Load().list.addHoldings(*offered, state))
+		s.storeList(s.list.Load().list.addHoldings(*offered, state).markDiscarded(state.Names.IndexDiscardMarkers()))
 	}
 	previous := s.state.Position
 	if s.state = s.resolveVariants(s.config.Ledger.GetLiveState()); s.state.Position == previous {
@@ -237,7 +237,9 @@ func (s *Set) addToList(state record.State) {
 		}
 	}
 	if s.listedChannels = state.Channels; len(changed) > 0 {
-		s.storeList(s.list.Load().addChannels(changed, s.config.RetainedReleaseCount, time.Now()))
+		markers := state.Names.IndexDiscardMarkers()
+		s.storeList(s.list.Load().list.markDiscarded(markers)) // addChannels drops the oldest entries of each kind.
+		s.storeList(s.list.Load().addChannels(changed, s.config.RetainedReleaseCount, time.Now()).markDiscarded(markers))
 	}
 }
 

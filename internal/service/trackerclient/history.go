@@ -25,7 +25,8 @@ func (h *historySelection) selectRecord(selected *record.Record) {
 	h.selected = selected
 }
 
-// addNewest reports whether newest shows a fork, and no history is selected. If a fork follows the selected record, it selects the side that has kept that record's group.
+// addNewest reports whether newest shows a fork, and no history is selected. If a fork follows the selected record,
+// it selects the side that has kept that record's group, or else the one that it knew first.
 func (h *historySelection) addNewest(address string, newest *record.Record) (needsSelection bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -38,9 +39,10 @@ func (h *historySelection) addNewest(address string, newest *record.Record) (nee
 			continue
 		}
 		needsSelection = needsSelection || h.selected == nil
-		for _, side := range []*record.Record{other, newest} {
-			if h.selected != nil && other.Includes(h.selected) && newest.Includes(h.selected) && side.State.Trackers.ID == h.selected.State.Trackers.ID {
-				h.selected = side
+		if h.selected != nil && other.Includes(h.selected) && newest.Includes(h.selected) {
+			groupID := h.selected.State.Trackers.ID
+			if h.selected = other; other.State.Trackers.ID != groupID && newest.State.Trackers.ID == groupID {
+				h.selected = newest
 			}
 		}
 	}

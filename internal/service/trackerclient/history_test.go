@@ -157,3 +157,30 @@ func (n *testNode) countNodes() int {
 	defer n.mutex.Unlock()
 	return len(n.table.ListMembers())
 }
+
+func TestWatchStaysOnOneSideOfAForkThatFollowsItsCommand(t *testing.T) {
+	newChild := func(parent *record.Record, groupID, epoch, sequence uint64) *record.Record {
+		return &record.Record{Digest: record.Digest{byte(groupID), byte(sequence)}, State: record.State{
+			Position: record.Position{Epoch: epoch, Sequence: sequence}, Trackers: record.TrackerGroup{ID: groupID}, Lineage: record.NewLineage(parent),
+		}}
+	}
+	command := newChild(nil, 1, 0, 1)
+	continued, recovered, otherRecovered := newChild(command, 1, 0, 2), newChild(command, 2, 1, 1), newChild(command, 3, 2, 1)
+	for name, test := range map[string]struct {
+		first, second   *record.Record
+		expectedRefused string
+	}{
+		"own group answers first": {continued, recovered, "second"},
+		"own group answers last":  {recovered, continued, "first"},
+		"both sides recovered":    {recovered, otherRecovered, "second"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			selection := historySelection{selected: command}
+			selection.addNewest("first", test.first)
+			selection.addNewest("second", test.second)
+			for _, address := range []string{"first", "second"} {
+				require.Equal(t, address == test.expectedRefused, selection.checkTracker(address) != nil, address)
+			}
+		})
+	}
+}
