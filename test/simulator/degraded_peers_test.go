@@ -64,22 +64,43 @@ func TestHealthyServersFinishAmongGeneratedDegradations(t *testing.T) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			// Peers that can download but not serve import for themselves, and share the uplink meanwhile.
-			require.Less(t, measureGeneratedDegradation(t, seed), 6.0)
+			require.Less(t, measureGeneratedDegradation(t, seed).Floors, 6.0)
 		})
 	}
 }
 
 func TestHealthyServerAmongMixedDegradationsIsNearItsFloor(t *testing.T) {
-	t.Parallel()
-	floors := 0.0
-	for _, seed := range []uint64{50, 78, 115, 197, 294, 1216} {
-		floors = max(floors, measureGeneratedDegradation(t, seed))
+	const expectedFloors = 3.0
+	// Each seed has missed expectedFloors. Those with a higher limit still do.
+	for seed, maxFloors := range map[uint64]float64{50: 3, 78: 4, 115: 3, 140: 6.5, 197: 3, 294: 3, 1216: 3} {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			floors := measureGeneratedDegradation(t, seed).Floors
+			require.LessOrEqual(t, floors, maxFloors)
+			if maxFloors > expectedFloors {
+				knownissue.ExpectFailure(t, fmt.Sprintf("the healthy servers take %.1f floors, expected at most %v", floors, expectedFloors), floors > expectedFloors)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, fmt.Sprintf("the healthy servers take %.1f floors, expected at most 3", floors), floors > 3)
 }
 
-// measureGeneratedDegradation returns the floors of the last healthy server.
-func measureGeneratedDegradation(t *testing.T, seed uint64) float64 {
+func TestDirectImportsAmongDegradedPeersEnterASiteOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		seed      uint64
+		maxCopies float64
+	}{
+		"rack peers are slow":              {197, 2.6},
+		"rack peers accept no connections": {140, 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectMissedTarget(t, "copies into a site", measureGeneratedDegradation(t, test.seed).SiteIngressCopies, maxLinkCopies, test.maxCopies)
+		})
+	}
+}
+
+// measureGeneratedDegradation measures until the last healthy server is complete.
+func measureGeneratedDegradation(t *testing.T, seed uint64) Measurement {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 2))
 	settings := []string{
@@ -103,5 +124,5 @@ func measureGeneratedDegradation(t *testing.T, seed uint64) float64 {
 	err := f.executeStep(scenario.Step{Action: "wait", Except: f.degradeServers(random, rackPattern, healthyCount, kinds, portShare)})
 	t.Logf("%s in racks %s from progress %.2f, port share %.4f, %d healthy, %q: %v", kindName, rackPattern, onsetProgress, portShare, healthyCount, settings, f.measurements)
 	require.NoError(t, err)
-	return f.measurements[0].Floors
+	return f.measurements[0]
 }

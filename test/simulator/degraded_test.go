@@ -13,7 +13,6 @@ import (
 
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/topology"
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -417,5 +416,5 @@ func TestSmallReleaseCrossesARingAboutOnce(t *testing.T) {
 	description, err := scenario.Load("network/slow-uplinks", "", "topology.servers_per_rack = 4", `release.size = "200KB"`)
 	require.NoError(t, err)
 	copyCount := runScenario(t, description, 1).SiteIngressCopies
-	knownissue.ExpectFailure(t, fmt.Sprintf("%.2f copies enter a site, expected at most 1.1", copyCount), copyCount > 1.1)
+	expectMissedTarget(t, "copies into a site", copyCount, 1.1, 1.5)
 }

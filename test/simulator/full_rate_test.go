@@ -3,12 +3,10 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -47,6 +45,11 @@ func TestSiteWithoutSpareRateKeepsItsFloor(t *testing.T) {
 			require.Less(t, f.measurements[0].Floors, test.maxFloors)
 			require.Less(t, f.measurements[0].RackIngressCopies, 1.05)
 			require.Less(t, f.measurements[1].Floors, max(faultFloors+test.maxLateFloors, test.maxFloors))
+			if lateCopies := f.measurements[1].RackIngressCopies; test.lateServers != "[]" && test.fault.Action == slowServer.Action {
+				expectMissedTarget(t, "copies into the rack of the late server", lateCopies, maxLinkCopies, 1.45)
+			} else {
+				require.Less(t, lateCopies, 1.05)
+			}
 		})
 	}
 }
@@ -71,7 +74,7 @@ func TestServerThatJoinsASlowRackPeerImportsOneCopy(t *testing.T) {
 	f.runStep(scenario.Step{Action: "set-rate", Share: 0.05, Nodes: []string{"s1-r2-01"}, AfterFloors: 0.4})
 	f.runStep(scenario.Step{Action: "start"})
 	f.waitForServers("s1-r2-01")
-	knownissue.ExpectFailure(t, "the rack imports the pieces of its slow server again, for over 1.15 copies", f.measurements[0].RackIngressCopies > 1.15)
+	expectMissedTarget(t, "copies into the rack of the slow server", f.measurements[0].RackIngressCopies, maxLinkCopies, 1.7)
 }
 
 func TestLargeRackThatServersJoinMeetsTheTarget(t *testing.T) {
@@ -81,5 +84,5 @@ func TestLargeRackThatServersJoinMeetsTheTarget(t *testing.T) {
 	f.runStep(scenario.Step{Action: "start", AfterFloors: 0.15})
 	f.waitForServers()
 	actual := max(f.measurements[0].Worst.PathBounds.Value, f.measurements[0].Worst.LatePathBounds.Value)
-	knownissue.ExpectFailure(t, fmt.Sprintf("a server of the rack takes %.2f bounds, expected at most %v", actual, maxPathBounds), actual > maxPathBounds)
+	expectMissedTarget(t, "path bounds in the rack", actual, maxPathBounds, 1.4)
 }

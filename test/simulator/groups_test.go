@@ -84,12 +84,17 @@ func TestSplitSiteWithPortsAtTheUplinkRateIsNearItsFloor(t *testing.T) {
 	description, err := scenario.Load("many-racks", "", "topology.racks_per_site = 32", "topology.servers_per_rack = 2",
 		`topology.uplink_rate = "25Gbit"`, `topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1 }`, `release.size = "60GB"`)
 	require.NoError(t, err)
-	measurements, err := Run(description, Options{Seed: 1, PieceScale: 16})
-	require.NoError(t, err)
-	t.Log(measurements[0])
-	require.Less(t, measurements[0].Floors, 1.2)
-	require.Less(t, measurements[0].RackEgressCopies, 1.15)
-	require.Less(t, measurements[0].NodeCores, 0.5)
+	for _, pieceScale := range []int{16, 64} {
+		t.Run(fmt.Sprint("pieceScale=", pieceScale), func(t *testing.T) {
+			t.Parallel()
+			measurements, err := Run(description, Options{Seed: 1, PieceScale: pieceScale})
+			require.NoError(t, err)
+			t.Log(measurements[0])
+			require.Less(t, measurements[0].Floors, 1.2)
+			require.Less(t, measurements[0].RackEgressCopies, 1.15)
+			require.Less(t, measurements[0].NodeCores, 0.5)
+		})
+	}
 }
 
 // setMembership lists every server but those that match pattern, and tells the running ones.
@@ -102,10 +107,14 @@ func (f testFleet) setMembership(unlistedPatterns ...string) {
 
 func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
 	scaledRacks := []string{"s?-r1?-*", "s?-r2?-*"}
-	for _, isGrowing := range []bool{true, false} {
-		t.Run(fmt.Sprint("isGrowing=", isGrowing), func(t *testing.T) {
+	for _, test := range []struct {
+		isGrowing, isKnownIssue bool
+		seed                    uint64
+	}{{true, false, 1}, {true, true, 2}, {true, false, 3}, {false, false, 1}} {
+		isGrowing := test.isGrowing
+		t.Run(fmt.Sprint("isGrowing=", isGrowing, ",seed=", test.seed), func(t *testing.T) {
 			t.Parallel()
-			f := startFleet(t, 1, append([]string{`release.size = "400MiB"`}, splitSites...)...)
+			f := startFleet(t, test.seed, append([]string{`release.size = "400MiB"`}, splitSites...)...)
 			setScaled := func(isPresent bool) {
 				if isPresent {
 					f.runStep(scenario.Step{Action: "start", IsJoin: true, Nodes: scaledRacks})
@@ -125,10 +134,14 @@ func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
 			}
 			t.Log(f.measurements)
 			last := f.measurements[len(f.measurements)-1]
-			require.Less(t, f.measurements[0].Floors, 1.4, "the site triples, and its new racks are served first")
 			require.Less(t, last.Floors, 0.5+1.3)
 			require.Less(t, last.RackIngressCopies, 1.15)
 			require.Less(t, last.SiteIngressCopies, 1.15)
+			const maxEarlyFloors = 1.4 // The site triples, and its new racks are served first.
+			if test.isKnownIssue {
+				expectMissedTarget(t, "floors of the earlier racks", f.measurements[0].Floors, maxEarlyFloors, 1.5)
+			}
+			require.Less(t, f.measurements[0].Floors, maxEarlyFloors)
 		})
 	}
 }

@@ -5,6 +5,7 @@
 package simulator
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -128,7 +129,6 @@ func TestScenariosMeetLimits(t *testing.T) {
 		"long links are kept busy":                     {"wide", []string{longLinks}, 0, getFirstBounds, 1.19},
 		"a slow origin causes no transit":              {"topology/chain", []string{`release.size = "500MB"`, `release.piece_size = "2MiB"`, `timeout = "2h"`, "topology.racks_per_site = 1", "topology.servers_per_rack = 1", "topology.relative_rates = { origin-1 = 0.2 }"}, 0, getSiteCopies, 1.1},
 		"a cut ring causes no transit":                 {"faults/site-link-cut", []string{`topology.site_graph = "ring"`, "topology.sites = 5"}, 0, getSiteCopies, 1.05},
-		"stalled agents cause no transit":              {"network/stalled-agents", []string{`topology.site_graph = "chain"`}, 0, getSiteCopies, 1.1},
 		"a greedy flow does not starve a rack":         {"service/greedy", append([]string{`release.size = "1GB"`, `release.piece_size = "256KiB"`}, oneRack...), 0, getLastFloors, 4},
 		"a sole holder's site imports each piece once": {"network/sole-holder", nil, 0, getLastSiteCopies, 1.05},
 		"busy relays starve no site":                   {"random/5009", []string{"topology.rack_sizes = [2, 1, 3]", `release.size = "800MB"`, `release.piece_size = "256KiB"`}, 0, getSingleCopyBounds, 1.15},
@@ -144,6 +144,15 @@ func TestScenariosMeetLimits(t *testing.T) {
 			actual := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1, HashingDuration: test.hashingDuration}, test.settings...))
 			t.Logf("%s: %.3f", test.scenario, actual)
 			assert.Less(t, actual, test.limit)
+		})
+	}
+}
+
+func TestStalledAgentsCauseNoTransit(t *testing.T) {
+	for seed := uint64(1); seed <= 24; seed++ {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			assert.Less(t, getSiteCopies(runSmallScenario(t, "network/stalled-agents", Options{Seed: seed}, `topology.site_graph = "chain"`)), 1.1)
 		})
 	}
 }

@@ -3,13 +3,11 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -52,7 +50,7 @@ func TestSlowerSitesLeaveTheOriginToItsOwnRacks(t *testing.T) {
 func TestSiteRecoversAtOnceWhenOneOfItsTwoRacksBecomesSlow(t *testing.T) {
 	t.Parallel()
 	actual := measureOriginSiteWithOneFastRack(t, 7*time.Second).PathBounds
-	knownissue.ExpectFailure(t, fmt.Sprintf("path bounds are %s, expected at most %v", actual, maxPathBounds), actual.Value > maxPathBounds)
+	expectMissedTarget(t, "path bounds of "+actual.Name, actual.Value, maxPathBounds, 1.7)
 }
 
 func TestTransitSiteThatBecomesSlowIsBypassed(t *testing.T) {

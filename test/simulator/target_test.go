@@ -13,6 +13,24 @@ import (
 	"rackswarm/test/lab/scenario"
 )
 
+// expectMissedTarget ends the test of a known issue, in which actual exceeds target. It fails from upperBound, so that the issue cannot grow unnoticed.
+func expectMissedTarget(t *testing.T, metric string, actual, target, upperBound float64) {
+	t.Helper()
+	require.Less(t, actual, upperBound, metric)
+	knownissue.ExpectFailure(t, fmt.Sprintf("%.2f %s, expected at most %v", actual, metric, target), actual > target)
+}
+
+// measureTarget returns the worst results of a generated target.
+func measureTarget(t *testing.T, name string, pieceScale int) Extremes {
+	t.Helper()
+	description, err := scenario.Load(name, "")
+	require.NoError(t, err)
+	measurements, err := Run(description, Options{Seed: 1, PieceScale: pieceScale})
+	require.NoError(t, err)
+	t.Log(measurements[0].Worst)
+	return measurements[0].Worst
+}
+
 func TestPathBoundsExcludeAnOutageAndTheTimeBeforeALateStart(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1, `topology.relative_rates = { "s1:s2" = 0.5 }`, `fleet.offline = ["s2-r1-01"]`)
@@ -30,23 +48,32 @@ func TestPathBoundsExcludeAnOutageAndTheTimeBeforeALateStart(t *testing.T) {
 	require.ErrorContains(t, Extremes{PathBounds: Extreme{Name: "s2-r1-02", Value: 1.21}}.CheckTarget(), "path_bounds of s2-r1-02 is 1.210")
 }
 
+// The rules were tuned to seed 13, and not to 917.
 func TestSmallGeneratedTargetMeetsItsLimits(t *testing.T) {
+	for _, seed := range []string{"13", "917"} {
+		t.Run(seed, func(t *testing.T) {
+			t.Parallel()
+			actual := measureTarget(t, "target/small/"+seed, 16)
+			require.NoError(t, actual.CheckTarget())
+			require.Positive(t, actual.LatePathBounds.Value)
+		})
+	}
+}
+
+func TestUntunedSmallTargetMeetsItsLimits(t *testing.T) {
 	t.Parallel()
-	description, err := scenario.Load("target/small/13", "")
-	require.NoError(t, err)
-	measurements, err := Run(description, Options{Seed: 1, PieceScale: 16})
-	require.NoError(t, err)
-	t.Log(measurements[0].Worst)
-	require.NoError(t, measurements[0].Worst.CheckTarget())
-	require.Positive(t, measurements[0].Worst.LatePathBounds.Value)
+	expectMissedTarget(t, "path bounds", measureTarget(t, "target/small/1019", 16).PathBounds.Value, maxPathBounds, 1.45)
+}
+
+func TestTargetOfManySitesMeetsItsLimits(t *testing.T) {
+	t.Parallel()
+	actual := measureTarget(t, "target/sites/101", 64)
+	require.Less(t, actual.SiteLinkCopies.Value, maxLinkCopies)
+	expectMissedTarget(t, "path bounds", actual.PathBounds.Value, maxPathBounds, 1.45)
 }
 
 func TestSiteThatLosesMostServersMeetsTheTarget(t *testing.T) {
 	t.Parallel()
-	description, err := scenario.Load("target/small/407", "") // 3 of the 5 servers beside the origin are faulty
-	require.NoError(t, err)
-	measurements, err := Run(description, Options{Seed: 1, PieceScale: 32})
-	require.NoError(t, err)
-	actual := measurements[0].Worst.PathBounds
-	knownissue.ExpectFailure(t, fmt.Sprintf("path bounds are %s, expected at most 1.3 at this piece scale", actual), actual.Value > 1.3)
+	// 3 of the 5 servers beside the origin are faulty. This piece scale raises the target.
+	expectMissedTarget(t, "path bounds", measureTarget(t, "target/small/407", 32).PathBounds.Value, 1.3, 1.55)
 }

@@ -31,6 +31,7 @@ func startScaledFastChain(t *testing.T, pieceScale int, settings ...string) test
 
 func TestModeratelySlowTransitSiteIsBypassed(t *testing.T) {
 	t.Parallel()
+	floors := 0.0
 	for seed := range *degradedSeedCount {
 		f := startFleet(t, seed+1, threeSites, chainGraph, "topology.racks_per_site = 1")
 		f.links["s2-r1"].setShare(0.15)
@@ -38,10 +39,11 @@ func TestModeratelySlowTransitSiteIsBypassed(t *testing.T) {
 		f.waitForServers("s2-*")
 		f.waitForServers()
 		t.Log(f.measurements[0].Floors, f.measurements[1].Worst)
-		require.Less(t, f.measurements[0].Floors, 2.0)
+		floors = max(floors, f.measurements[0].Floors)
 		require.Less(t, f.measurements[1].Sites[1].PathBounds.Value, maxPathBounds)
 		require.Less(t, f.measurements[1].Worst.SiteLinkCopies.Value, maxLinkCopies)
 	}
+	expectMissedTarget(t, "floors behind the slow site", floors, maxPathBounds, 1.7)
 }
 
 // measureSlowTransit returns the worst results with the uplinks of slowSites at 1.25 and at 3.75 Gbit/s.
@@ -62,21 +64,21 @@ func measureSlowTransit(t *testing.T, slowSites string, settings ...string) (pat
 func TestSlowTransitSiteIsBypassedOnFastLongLinks(t *testing.T) {
 	t.Parallel()
 	pathBounds, linkCopies := measureSlowTransit(t, "s2")
-	require.Less(t, pathBounds, 1.5)
 	require.Less(t, linkCopies, maxLinkCopies)
+	expectMissedTarget(t, "path bounds", pathBounds, maxPathBounds, 1.4)
 }
 
-func TestSlowHubIsBypassed(t *testing.T) {
+func TestSlowHubIsBypassed(t *testing.T) { //nolint:tparallel // The subtests share one measurement.
 	t.Parallel()
 	pathBounds, linkCopies := measureSlowTransit(t, "s2", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
-	require.Less(t, pathBounds, 1.5)
-	require.Less(t, linkCopies, 2.0)
+	t.Run("path bounds", func(t *testing.T) { expectMissedTarget(t, "path bounds", pathBounds, maxPathBounds, 1.4) })
+	t.Run("copies", func(t *testing.T) { expectMissedTarget(t, "copies on a site link", linkCopies, maxLinkCopies, 1.4) })
 }
 
 func TestTwoSlowTransitSitesInARowAreBypassed(t *testing.T) {
 	t.Parallel()
 	pathBounds, _ := measureSlowTransit(t, "s[23]")
-	knownissue.ExpectFailure(t, fmt.Sprintf("the last site takes %.1f bounds, expected at most 1.5", pathBounds), pathBounds > 1.5)
+	expectMissedTarget(t, "path bounds of the last site", pathBounds, maxPathBounds, 2.3)
 }
 
 func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
@@ -86,7 +88,7 @@ func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
 	f.publishVersion("v1")
 	f.waitForServers()
 	actual := f.measurements[0].Worst.SiteLinkCopies
-	knownissue.ExpectFailure(t, fmt.Sprintf("%.2f copies cross %s, expected at most %v", actual.Value, actual.Name, maxLinkCopies), actual.Value > maxLinkCopies)
+	expectMissedTarget(t, "copies on "+actual.Name, actual.Value, maxLinkCopies, 1.9)
 }
 
 func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {
@@ -129,6 +131,7 @@ func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
 	f.resetClock()
 	f.advance(8 * time.Second)
 	gigabytes := float64(f.countBytes(f.links["s2:s3"].in)) / 1e9
+	require.Greater(t, gigabytes, 5.0)
 	knownissue.ExpectFailure(t, fmt.Sprintf("the fast site gets %.1f GB, expected 7 of the 8.6 that its link carries", gigabytes), gigabytes < 7)
 }
 
@@ -141,6 +144,7 @@ func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
 		return float64(f.countBytes(f.links["s1:s2"].in)) / 1e9
 	}
 	actual, expected := measureGigabytes("13"), measureGigabytes("2")
+	require.Greater(t, actual, 0.6*expected)
 	knownissue.ExpectFailure(t, fmt.Sprintf("the link carries %.1f GB in its first 12 s, expected about %.1f", actual, expected), actual < 0.8*expected)
 }
 

@@ -29,5 +29,7 @@ func TestWindowCoversReverseQueueWhileDataQueues(t *testing.T) {
 	symmetricRate := measureWindowRate(queue, queue)
 	require.Positive(t, symmetricRate)
 	require.Less(t, measureWindowRate(longQueue, longQueue)/symmetricRate, 0.2, "the flow still yields to a queue of data")
-	knownissue.ExpectFailure(t, "a rack with a saturated egress imports slowly", measureWindowRate(queue, longQueue)/symmetricRate <= 0.6)
+	rateShare := measureWindowRate(queue, longQueue) / symmetricRate
+	require.Greater(t, rateShare, 0.25)
+	knownissue.ExpectFailure(t, "a rack with a saturated egress imports slowly", rateShare <= 0.6)
 }

@@ -67,3 +67,14 @@ func FuzzRateUnmarshalText(f *testing.F) {
 		}
 	})
 }
+
+func TestScenarioPatternsMatchRacksWithTwoDigits(t *testing.T) {
+	for name, server := range map[string]string{"faults/holder-throttled": "s2-r12-01", "network/sole-holder": "s1-r12-01"} {
+		loaded, err := Load(name, "")
+		require.NoError(t, err)
+		require.True(t, MatchName(loaded.Fleet.Offline, server), name)
+	}
+	loaded, err := Load("faults/peer-wrong-bytes", "")
+	require.NoError(t, err)
+	require.Regexp(t, loaded.Steps[len(loaded.Steps)-1].Pattern, "corrupt piece from peer peer=s1-r12-01")
+}
