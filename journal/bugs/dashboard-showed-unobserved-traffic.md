@@ -10,4 +10,6 @@
 
 **Cost.** After a server's crash, the saved bytes can be up to 2% of the release too low.
 
+**Wrong guess.** That a restarted agent's first report has its resumed bytes. It has none, so the first fix passed its test and still claimed 197 kB.
+
 **Tests.** `TestRackCardShowsOnlyObservedTraffic`, `TestChartShowsNoTrafficDuringAWait`, `TestSampleBeforeAWaitIsKept`, `TestUnreportedBytesOfAKilledServerAreNotSaved`, `TestMissedStartIsAnUpperBound`

@@ -34,3 +34,11 @@ func TestCopyOnALinkIsTheVariantsThatAreNeededBehindIt(t *testing.T) {
 		require.InDelta(t, 0.5, link.Copies, 0.001, link.String())
 	}
 }
+
+func TestRackWithTheLargerVariantIsNotTheSlowest(t *testing.T) {
+	even := describeVariantRollout(900, 900)
+	require.Nil(t, even.SlowestRack)
+	require.Empty(t, even.Stragglers)
+	require.Equal(t, "ams/r2", describeVariantRollout(1200, 500).SlowestRack.String())
+	require.Equal(t, "ams/r1", describeVariantRollout(300, 1000).SlowestRack.String())
+}

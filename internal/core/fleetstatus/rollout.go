@@ -93,8 +93,6 @@ type Rollout struct {
 	Stragglers []*Node         `json:"-"` // the nodes with an Explanation: failed first, then unreachable, then by progress
 	// SlowestRack is nil unless one rack is noticeably behind another.
 	SlowestRack *Group `json:"-"`
-	// LowestRackFraction is the progress of the median reachable server in the rack where that is lowest.
-	LowestRackFraction float64 `json:"-"`
 
 	controlled         *controlledRelease
 	silenceOutcome     Outcome // the result of applySilenceAfterSuccess
@@ -164,31 +162,36 @@ func (r *Rollout) DescribeYielding() string {
 
 // findSlowestRack compares racks by their median reachable server, so that one dead or slow server does not decide.
 func (r *Rollout) findSlowestRack() {
-	lowest, highest := 1.0, 0.0
-	for _, rack := range r.ListRacks() {
-		if reachable := rack.listReachable(func(*Node) bool { return true }); len(reachable) > 0 {
-			fraction := computeMedianFraction(reachable)
-			if highest = max(highest, fraction); fraction < lowest {
-				r.SlowestRack, lowest = rack, fraction
-			}
-		}
+	racks := r.ListRacks()
+	medians, highestBytes := make([]*Node, len(racks)), int64(0)
+	for index, rack := range racks {
+		medians[index] = findMedianServer(rack.listReachable(func(*Node) bool { return true }))
+		highestBytes = max(highestBytes, medians[index].VerifiedBytes)
 	}
-	if r.LowestRackFraction = min(lowest, highest); highest-lowest < slowRackLag {
-		r.SlowestRack = nil
+	highestLag := 0.0
+	for index, median := range medians {
+		if lag := median.computeLag(highestBytes); lag >= slowRackLag && lag > highestLag {
+			r.SlowestRack, highestLag = racks[index], lag
+		}
 	}
 }
 
+// computeLag returns the share of its release by which n trails verifiedBytes. It compares bytes, since a larger variant does not make a server slower.
+func (n *Node) computeLag(verifiedBytes int64) float64 {
+	return computeFraction(max(min(verifiedBytes, n.TotalBytes)-n.VerifiedBytes, 0), n.TotalBytes)
+}
+
 func (r *Rollout) findStragglers() {
-	medianFraction := computeMedianFraction(r.Servers)
+	median := findMedianServer(r.Servers)
 	for _, node := range slices.Concat(r.Origins, r.Servers) {
-		switch lag := medianFraction - node.GetFraction(); {
+		switch lag := node.computeLag(median.VerifiedBytes); {
 		case node.IsCordoned, node.awaitsVariant && node.Reason == "", node.IsInLaterStep && node.State == StateStaged && node.Source.Report.Reason == "":
 			continue
 		case node.Reason != "":
 			node.Explanation = node.Reason
 		case node.State == StateFailed || node.State == StateUnreachable:
 			node.Explanation = "no reason reported"
-		case node.State == StateDownloading && (lag > stragglerLag || medianFraction == 1 && lag > 0):
+		case node.State == StateDownloading && (lag > stragglerLag || median.GetFraction() == 1 && lag > 0):
 			node.Explanation = FormatPercentage(lag) + " behind the median server"
 		default:
 			continue
@@ -201,14 +204,10 @@ func (r *Rollout) findStragglers() {
 	})
 }
 
-func computeMedianFraction(servers []*Node) float64 {
+// findMedianServer returns the median of servers by VerifiedBytes, or an empty node without any.
+func findMedianServer(servers []*Node) *Node {
 	if len(servers) == 0 {
-		return 0
+		return &Node{}
 	}
-	fractions := make([]float64, len(servers))
-	for index, server := range servers {
-		fractions[index] = server.GetFraction()
-	}
-	slices.Sort(fractions)
-	return fractions[len(fractions)/2]
+	return slices.SortedFunc(slices.Values(servers), func(a, b *Node) int { return cmp.Compare(a.VerifiedBytes, b.VerifiedBytes) })[len(servers)/2]
 }

@@ -33,6 +33,7 @@ func TestUnreportedBytesOfAKilledServerAreNotSaved(t *testing.T) {
 	tracker, downloading := newTestTracker(t), fixture.WithDownload(v2, 120_000, 1)
 	tracker.observe(2, newTwoRackSnapshot(1_120_000, downloading))
 	tracker.observe(2, newTwoRackSnapshot(1_120_000, downloading, fixture.WithSilence(time.Minute)))
+	tracker.observe(1, newTwoRackSnapshot(1_120_000, fixture.WithDownload(v2, 0, 0)))
 	tracker.observe(2, newTwoRackSnapshot(1_120_000, fixture.WithDownload(v2, 140_000, 1)))
 	tracker.observe(1, newTwoRackSnapshot(1_980_000, runsV2))
 	require.Zero(t, tracker.listAll()[0].Bytes.ReusedBytes)

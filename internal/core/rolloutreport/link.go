@@ -101,7 +101,7 @@ func (p *trafficProgress) buildLinks(sizeBytes int64) []Link {
 	return links
 }
 
-// buildBytes divides the mean of verifiedBytes over serverCount servers. uncountedBytes of them are missing from the counters, and so not known to be reused.
+// buildBytes divides the mean of verifiedBytes over serverCount servers. uncountedBytes of them may be missing from the counters, and so are not known to be reused.
 // Pieces may travel undecoded inside a rack, so the saving of the encoding is that on the uplinks.
 func (p *trafficProgress) buildBytes(verifiedBytes, uncountedBytes int64, serverCount int) Bytes {
 	verifiedBytes /= int64(max(serverCount, 1))

@@ -295,7 +295,7 @@ func (r *rollout) buildReport() Report {
 	report.DurationSeconds = computeSeconds(report.StartedAt, cmp.Or(report.EndedAt, state.UpdatedAt))
 	report.Phases, report.Samples = r.buildPhases(), slices.Clone(report.Samples)
 	report.Links = state.Traffic.buildLinks(report.SizeBytes)
-	report.Bytes = new(state.Traffic.buildBytes(state.VerifiedBytes, state.UncountedBytes, state.ParticipantCount))
+	report.Bytes = new(state.Traffic.buildBytes(state.VerifiedBytes, state.boundUncountedBytes(), state.ParticipantCount))
 	causeSeconds := report.sumCauseSeconds()
 	report.Bottlenecks = slices.SortedFunc(slices.Values(report.Bottlenecks), func(a, b Bottleneck) int {
 		return cmp.Or(cmp.Compare(causeSeconds[b.Cause], causeSeconds[a.Cause]), cmp.Compare(a.Cause, b.Cause), cmp.Compare(b.Seconds, a.Seconds))

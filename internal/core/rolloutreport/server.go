@@ -35,6 +35,8 @@ type serverProgress struct {
 	// IsUnreachable describes the last step. IsFinishLate is set if the server finished while the tracker could not see it.
 	IsUnreachable bool `json:"is_unreachable,omitempty"`
 	IsFinishLate  bool `json:"is_finish_late,omitempty"`
+	// IsReopening is set while VerifiedBytes is that of an earlier report, since the last has none.
+	IsReopening bool `json:"is_reopening,omitempty"`
 	// IsCleared is set once clear-halt has excused a failure of the server.
 	IsCleared bool `json:"is_cleared,omitempty"`
 }
@@ -63,7 +65,8 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 	}
 	p.IsUnreachable = !node.Source.IsReachable
 	p.Location, p.TotalBytes, p.HasFailed = node.Source.String(), node.TotalBytes, node.HasFailed
-	if node.Source.HasReport {
+	// A restarted agent reports no bytes until it has opened the release.
+	if p.IsReopening = node.VerifiedBytes == 0 && p.VerifiedBytes > 0; !p.IsReopening {
 		p.VerifiedBytes = node.VerifiedBytes
 	}
 	p.IsDone = (!p.ActivatedAt.IsZero() || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed

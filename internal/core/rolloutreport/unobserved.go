@@ -20,7 +20,7 @@ func (p *progress) countUnobservedProgress(view *fleetstatus.Rollout, traffic *t
 	for _, node := range view.Servers {
 		if server := p.Servers[node.Name]; server != nil && node.Source.IsReachable && server.DownloadedAt.IsZero() {
 			addedBytes := max(node.VerifiedBytes-server.VerifiedBytes, 0)
-			if verifiedBytes += addedBytes; server.IsUnreachable {
+			if verifiedBytes += addedBytes; server.IsUnreachable || server.IsReopening {
 				unobservedBytes += addedBytes
 			}
 		}
@@ -30,6 +30,11 @@ func (p *progress) countUnobservedProgress(view *fleetstatus.Rollout, traffic *t
 	// countedBytes is negative if a crash has reverted the tracker's counters to their last save.
 	p.UncountedBytes += max(min(unobservedBytes, verifiedBytes-countedBytes), -countedBytes, 0)
 	return unobservedBytes > 0
+}
+
+// boundUncountedBytes returns the most bytes that servers can have downloaded without a report, while the traffic is known.
+func (p *progress) boundUncountedBytes() int64 {
+	return max(p.UncountedBytes, min(p.UnobservedBytes, int64(maxUncountedShare*float64(p.VerifiedBytes))))
 }
 
 // clearUnknownFields removes from r what the tracker has not observed. Traffic that it has missed would count as

@@ -74,7 +74,11 @@ func computeRates(samples []rolloutreport.Sample, byteCounts []float64) []float6
 		for start < end && samples[end].BusySeconds-samples[start+1].BusySeconds >= window {
 			start++
 		}
-		rates[end] = max(byteCounts[end]-byteCounts[start], 0) / max(samples[end].BusySeconds-samples[start].BusySeconds, window)
+		elapsed := max(samples[end].BusySeconds-samples[start].BusySeconds, window)
+		if start < end && byteCounts[start] == byteCounts[start+1] { // A wait before the window does not lower the rate.
+			elapsed = window
+		}
+		rates[end] = max(byteCounts[end]-byteCounts[start], 0) / elapsed
 		if slices.ContainsFunc(samples[start+1:end+1], func(sample rolloutreport.Sample) bool { return sample.IsAfterGap }) {
 			rates[end] = math.NaN()
 		}

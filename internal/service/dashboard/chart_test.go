@@ -28,4 +28,6 @@ func TestChartsOmitTheTimeThatTheTrackerMissed(t *testing.T) {
 func TestChartShowsNoTrafficDuringAWait(t *testing.T) {
 	report := &rolloutreport.Report{Samples: []rolloutreport.Sample{{}, {BusySeconds: 10, RackIngressBytes: 10_000}, {BusySeconds: 40, RackIngressBytes: 10_000}}}
 	require.Equal(t, []string{"0.0,100.0 25.0,0.0 25.0,100.0 100.0,100.0 "}, buildCharts(report)[1].Lines[0].Segments)
+	report.Samples = append(report.Samples, rolloutreport.Sample{BusySeconds: 44, RackIngressBytes: 14_000})
+	require.Equal(t, "800 B/s", buildCharts(report)[1].Lines[0].LastValue)
 }
