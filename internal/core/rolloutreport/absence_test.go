@@ -35,7 +35,7 @@ func TestUnreportedBytesOfAKilledServerAreNotSaved(t *testing.T) {
 	tracker.observe(2, newTwoRackSnapshot(1_120_000, downloading, fixture.WithSilence(time.Minute)))
 	tracker.observe(1, newTwoRackSnapshot(1_120_000, fixture.WithDownload(v2, 0, 0)))
 	tracker.observe(2, newTwoRackSnapshot(1_120_000, fixture.WithDownload(v2, 140_000, 1)))
-	tracker.observe(1, newTwoRackSnapshot(1_980_000, runsV2))
+	tracker.observe(1, newTwoRackSnapshot(1_970_000, runsV2))
 	require.Zero(t, tracker.listAll()[0].Bytes.ReusedBytes)
 }
 

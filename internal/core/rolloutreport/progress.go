@@ -51,6 +51,8 @@ type progress struct {
 	// UnobservedBytes were verified by servers while they were unreachable, and UncountedBytes are missing from Traffic.
 	UnobservedBytes int64 `json:"unobserved_bytes,omitempty"`
 	UncountedBytes  int64 `json:"uncounted_bytes,omitempty"`
+	// HasInterruptedDownload is set once a server has returned during its download. A crash loses the counts since its last report.
+	HasInterruptedDownload bool `json:"has_interrupted_download,omitempty"`
 
 	isRestored bool // until the first step of this process
 }
@@ -295,7 +297,7 @@ func (r *rollout) buildReport() Report {
 	report.DurationSeconds = computeSeconds(report.StartedAt, cmp.Or(report.EndedAt, state.UpdatedAt))
 	report.Phases, report.Samples = r.buildPhases(), slices.Clone(report.Samples)
 	report.Links = state.Traffic.buildLinks(report.SizeBytes)
-	report.Bytes = new(state.Traffic.buildBytes(state.VerifiedBytes, state.boundUncountedBytes(), state.ParticipantCount))
+	report.Bytes = new(state.Traffic.buildBytes(state.VerifiedBytes, state.estimateUncountedBytes(), state.ParticipantCount))
 	causeSeconds := report.sumCauseSeconds()
 	report.Bottlenecks = slices.SortedFunc(slices.Values(report.Bottlenecks), func(a, b Bottleneck) int {
 		return cmp.Or(cmp.Compare(causeSeconds[b.Cause], causeSeconds[a.Cause]), cmp.Compare(a.Cause, b.Cause), cmp.Compare(b.Seconds, a.Seconds))

@@ -21,7 +21,7 @@ func (p *progress) countUnobservedProgress(view *fleetstatus.Rollout, traffic *t
 		if server := p.Servers[node.Name]; server != nil && node.Source.IsReachable && server.DownloadedAt.IsZero() {
 			addedBytes := max(node.VerifiedBytes-server.VerifiedBytes, 0)
 			if verifiedBytes += addedBytes; server.IsUnreachable || server.IsReopening {
-				unobservedBytes += addedBytes
+				unobservedBytes, p.HasInterruptedDownload = unobservedBytes+addedBytes, true
 			}
 		}
 	}
@@ -32,9 +32,13 @@ func (p *progress) countUnobservedProgress(view *fleetstatus.Rollout, traffic *t
 	return unobservedBytes > 0
 }
 
-// boundUncountedBytes returns the most bytes that servers can have downloaded without a report, while the traffic is known.
-func (p *progress) boundUncountedBytes() int64 {
-	return max(p.UncountedBytes, min(p.UnobservedBytes, int64(maxUncountedShare*float64(p.VerifiedBytes))))
+// estimateUncountedBytes returns the bytes that servers may have downloaded without a report. After an
+// interrupted download, a shortfall of the counters within maxUncountedShare is no evidence of reuse.
+func (p *progress) estimateUncountedBytes() int64 {
+	if shortfall := p.VerifiedBytes - p.Traffic.ServerDecodedBytes; p.HasInterruptedDownload && float64(shortfall) <= maxUncountedShare*float64(p.VerifiedBytes) {
+		return max(shortfall, 0)
+	}
+	return p.UncountedBytes
 }
 
 // clearUnknownFields removes from r what the tracker has not observed. Traffic that it has missed would count as
