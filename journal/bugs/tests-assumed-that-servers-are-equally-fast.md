@@ -26,4 +26,4 @@ Four such assumptions were removed without a failing run:
 `TestHookOfAKilledAgentDoesNotRunBesideItsRepetition` passed, but leaked a polling shell whenever its cleanup deleted the gate file first. It now waits for that shell's exit.
 
 **Cost and limits.** The product and the limits are unchanged.
-`TestStagedBaseLostMidRolloutFallsBackToActiveRelease` exceeded its limit of 0.57 once, with 0.63, while functions of the nodes stalled at random for up to 0.3 s. Duplicated requests are the likely cause, which was not confirmed. Without injected delays, 168 runs on a loaded machine stayed below 0.56, so the limit stays.
+`TestStagedBaseLostMidRolloutFallsBackToActiveRelease` exceeded its limit of 0.57 once, with 0.63, while functions of the nodes stalled at random for up to 0.3 s. A [late delta map](tests-raced-with-an-upload-or-a-delta-map.md) has that effect. Without injected delays, 168 runs on a loaded machine stayed below 0.56, so the limit stays.

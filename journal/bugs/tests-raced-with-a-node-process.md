@@ -23,4 +23,4 @@ These were changed without a failing run:
 - Three end-to-end tests read a line of a node's queued log. They now wait for it.
 - `TestRolloutContinuesWhileTheFleetIsUpgraded` split a capped download into waits of 75 s and 61 s, each with a timeout of 90 s. A faster upgrade lengthens the first, so the split is now at three fifths instead of two thirds.
 
-**Cost and limits.** No asserted value or timeout has changed. `startPartialUpload` in `test/e2e` still has to stop a publisher within the last second of its upload; two of its tests fail with 1.2 s before each signal.
+**Cost and limits.** No asserted value or timeout has changed.

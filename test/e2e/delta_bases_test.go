@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,8 +113,13 @@ func TestStagedBaseLostMidRolloutFallsBackToActiveRelease(t *testing.T) {
 	require.Len(t, paths, 1)
 
 	f.MustRun("limit", "--rack-ingress", "500kbit")
+	damaged.WaitForStderr("delta base opened")
+	earlierCount := strings.Count(damaged.ReadStderr(), "delta base opened")
 	f.MustRun("publish", final, "--name", "v2", "--copies", "1")
-	WaitUntil(t, "the rollout has begun", func() bool { return f.measureWireShare(damaged) > 0.005 })
+	// The download does not wait for a late map, and until that of v1 has arrived, the fallback is the plain form.
+	WaitUntil(t, "the rollout has begun with both bases", func() bool {
+		return f.measureWireShare(damaged) > 0.005 && strings.Count(damaged.ReadStderr(), "delta base opened") >= earlierCount+2
+	})
 	require.NoError(t, os.Chmod(paths[0], 0o644))
 	require.NoError(t, os.Truncate(paths[0], 0))
 	f.removeCap()

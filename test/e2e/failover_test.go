@@ -102,10 +102,11 @@ func TestPublishFailsOverFromHungOrigin(t *testing.T) {
 	disk := restartOnVolume(t, fleet.Origins[0], "ext4")
 	fleet.WaitUntilRegistered()
 	source := WriteRelease(t, 1, largeSize)
-	publish := startPartialUpload(t, fleet, largeSize/8, source, "--name", "v1", "--wait")
+	gate := installUploadGate(t, fleet)
+	publish := gate.startPartialUpload(largeSize/8, source, "--name", "v1", "--wait")
 	defer disk.freezeWrites()()
 	publish.SendSignal(syscall.SIGCONT)
-	require.Contains(t, publish.Wait().RequireSuccess(t).Stderr, "Retrying after a failure of the origin at "+fleet.Origins[0].Address)
+	require.Contains(t, publish.Wait().RequireSuccess(t).Stderr, "Retrying after a failure of the origin at "+gate.address)
 	fleet.RequireActive(source)
 }
 

@@ -22,7 +22,7 @@ func TestServerThatMissesTheCommitResumesTheDraft(t *testing.T) {
 	fleet := StartFleet(t, 1)
 	agent, source := fleet.Agents[0], WriteRelease(t, 2, streamedSize)
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
-	publish := startPartialUpload(t, fleet, streamedSize/4, source, "--name", "v2", "--stage", "--copies", "1")
+	publish := installUploadGate(t, fleet).startPartialUpload(streamedSize/4, source, "--name", "v2", "--stage", "--copies", "1")
 	var earlierBytes int64
 	fleet.WaitUntilServers("has part of v2", func(server ServerStatus) bool {
 		earlierBytes = server.DownloadedBytes

@@ -18,6 +18,46 @@ const (
 	largeSize = 4 << 20
 )
 
+// proxy is a TCP proxy. Its cleanup waits until every connection has ended.
+type proxy struct {
+	net.Listener
+
+	goroutines sync.WaitGroup
+}
+
+func newProxy(t *testing.T) *proxy {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	created := &proxy{Listener: listener}
+	t.Cleanup(func() {
+		listener.Close()
+		created.goroutines.Wait()
+	})
+	return created
+}
+
+// forwardConnections connects each client to address. copyRequests forwards the client's direction.
+func (p *proxy) forwardConnections(address string, copyRequests func(server io.Writer, client io.Reader)) {
+	p.goroutines.Go(func() {
+		for client, err := p.Accept(); err == nil; client, err = p.Accept() {
+			server, err := net.Dial("tcp", address)
+			if err != nil {
+				client.Close()
+				continue
+			}
+			p.goroutines.Go(func() {
+				defer client.Close()
+				_, _ = io.Copy(client, server)
+			})
+			p.goroutines.Go(func() {
+				defer server.Close()
+				copyRequests(server, client)
+			})
+		}
+	})
+}
+
 // startGatedFleet returns a fleet whose origin is behind a proxy. The proxy
 // suspends each connection after uploadQuota bytes, until openGate is called.
 func startGatedFleet(t *testing.T) (fleet *Fleet, openGate func()) {
@@ -34,38 +74,17 @@ func startFleetWithUploadQuota(t *testing.T, quotaBytes int64) (fleet *Fleet, op
 // startGatedRacks is startFleetWithUploadQuota with one server in each of racks.
 func startGatedRacks(t *testing.T, quotaBytes int64, racks ...string) (fleet *Fleet, openGate func()) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	var goroutines sync.WaitGroup
 	gate := make(chan struct{})
 	openGate = sync.OnceFunc(func() { close(gate) })
-	t.Cleanup(func() {
-		openGate()
-		listener.Close()
-		goroutines.Wait()
-	})
+	proxy := newProxy(t)
+	t.Cleanup(openGate)
 
 	fleet = NewFleet(t)
 	fleet.StartTracker()
-	origin := fleet.StartOrigin("ams", "--advertise", listener.Addr().String())
-	goroutines.Go(func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			server, err := net.Dial("tcp", origin.Address)
-			if err != nil {
-				client.Close()
-				continue
-			}
-			goroutines.Go(func() {
-				defer client.Close()
-				_, _ = io.Copy(client, server)
-			})
-			goroutines.Go(func() {
-				defer server.Close()
-				if _, err := io.CopyN(server, client, quotaBytes); err == nil {
-					<-gate
-					_, _ = io.Copy(server, client)
-				}
-			})
+	proxy.forwardConnections(fleet.StartOrigin("ams", "--advertise", proxy.Addr().String()).Address, func(server io.Writer, client io.Reader) {
+		if _, err := io.CopyN(server, client, quotaBytes); err == nil {
+			<-gate
+			_, _ = io.Copy(server, client)
 		}
 	})
 	for _, rack := range racks {

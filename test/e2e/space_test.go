@@ -64,23 +64,6 @@ func listPackSizes(t *testing.T, origin *Node) map[string]int64 {
 	return sizes
 }
 
-// startPartialUpload returns a stopped publisher, of whose source the origin has stored at least storedBytes.
-func startPartialUpload(t *testing.T, fleet *Fleet, storedBytes int64, args ...string) *Process {
-	t.Helper()
-	rate, earlierSizes := fmt.Sprint(8*storedBytes, "bit"), listPackSizes(t, fleet.Origins[0])
-	publish := fleet.StartCommand(slices.Concat([]string{"publish"}, args, []string{"--upload-rate", rate})...)
-	WaitUntil(t, "the origin has part of the upload", func() bool {
-		require.True(t, publish.IsRunning(), publish.ReadStderr())
-		missingBytes := storedBytes
-		for path, size := range listPackSizes(t, fleet.Origins[0]) {
-			missingBytes -= size - earlierSizes[path]
-		}
-		return missingBytes <= 0
-	})
-	publish.SendSignal(syscall.SIGSTOP)
-	return publish
-}
-
 func TestFullOriginEvictsOneReleaseForEachNewOne(t *testing.T) {
 	t.Parallel()
 	for _, kind := range volumeKinds {
@@ -99,7 +82,7 @@ func TestFullOriginEvictsOneReleaseForEachNewOne(t *testing.T) {
 func TestOriginEvictsAnInterruptedUploadOfAnotherChannelFirst(t *testing.T) {
 	t.Parallel()
 	fleet := startFleetWithFullOrigin(t, 9*largeSize/2)
-	startPartialUpload(t, fleet, 2*largeSize, WriteRelease(t, 4, 4*largeSize), "--name", "killed", "--channel", "other").Kill()
+	installUploadGate(t, fleet).startPartialUpload(2*largeSize, WriteRelease(t, 4, 4*largeSize), "--name", "killed", "--channel", "other").Kill()
 	fleet.MustRun("publish", WriteRelease(t, 5, 4*largeSize), "--name", "v4")
 	waitForHeldReleases(t, fleet, "v1", "v2", "v3", "v4")
 }
@@ -107,8 +90,9 @@ func TestOriginEvictsAnInterruptedUploadOfAnotherChannelFirst(t *testing.T) {
 func TestLaterOfTwoUploadsGetsTheSpaceOfTheOrigin(t *testing.T) {
 	t.Parallel()
 	fleet := startFleetWithFullOrigin(t, 13*largeSize/2)
-	earlier := startPartialUpload(t, fleet, largeSize, WriteRelease(t, 4, 6*largeSize), "--name", "earlier", "--channel", "other")
-	later := startPartialUpload(t, fleet, largeSize, WriteRelease(t, 5, 6*largeSize), "--name", "v4")
+	gate := installUploadGate(t, fleet)
+	earlier := gate.startPartialUpload(largeSize, WriteRelease(t, 4, 6*largeSize), "--name", "earlier", "--channel", "other")
+	later := gate.startPartialUpload(largeSize, WriteRelease(t, 5, 6*largeSize), "--name", "v4")
 	earlier.SendSignal(syscall.SIGCONT)
 	later.SendSignal(syscall.SIGCONT)
 	later.Wait().RequireSuccess(t)
@@ -134,7 +118,7 @@ func TestUploadOnAServerYieldsToAReleaseOfAnotherChannel(t *testing.T) {
 	fleet.MustRun("publish", WriteRelease(t, 1, largeSize), "--name", "v1", "--wait")
 	firstPath := resolveCurrent(t, agent)
 	fleet.MustRun("publish", WriteRelease(t, 2, largeSize), "--name", "v2", "--wait")
-	publish := startPartialUpload(t, fleet, 2*largeSize, WriteRelease(t, 3, 4*largeSize), "--name", "killed", "--channel", "other")
+	publish := installUploadGate(t, fleet).startPartialUpload(2*largeSize, WriteRelease(t, 3, 4*largeSize), "--name", "killed", "--channel", "other")
 	fleet.WaitUntilServers("has part of the upload", func(server ServerStatus) bool { return server.DownloadedBytes > 15*largeSize/4 })
 	publish.Kill()
 

@@ -22,19 +22,32 @@ func upgradeTrackersOfTheFirstVersion(t *testing.T) *fleet {
 		tracker.Stop()
 	}
 	startNodes(f.trackers...)
-	f.trackers[0].WaitForStderr("upgrade the node")
 	return f
+}
+
+// waitUntilServedOrRefused returns once every server is active, or every one is failed and needs an upgrade.
+func (f *fleet) waitUntilServedOrRefused(t *testing.T) (isRefused bool) {
+	t.Helper()
+	e2e.WaitUntil(t, "every server is active, or every one needs an upgrade", func() bool {
+		activeCount, refusedCount := 0, 0
+		for _, server := range f.getStatus().Servers {
+			if server.State == "active" && server.Reason == "" {
+				activeCount++
+			} else if server.State == "failed" && strings.Contains(server.Reason, "upgrade it") {
+				refusedCount++
+			}
+		}
+		isRefused = refusedCount == len(f.agents)
+		return isRefused || activeCount == len(f.agents)
+	})
+	return isRefused
 }
 
 func TestUpgradedTrackerShowsAgentsOfTheFirstVersionAsFailed(t *testing.T) {
 	t.Parallel()
 	f := upgradeTrackersOfTheFirstVersion(t)
-	e2e.WaitUntil(t, "every server is failed, and needs an upgrade", func() bool {
-		servers := f.getStatus().Servers
-		return len(servers) == len(f.agents) && !slices.ContainsFunc(servers, func(server e2e.ServerStatus) bool {
-			return server.State != "failed" || !strings.Contains(server.Reason, "upgrade it")
-		})
-	})
+	f.trackers[0].WaitForStderr("upgrade the node")
+	require.True(t, f.waitUntilServedOrRefused(t))
 }
 
 // upgradeAllButARunningHook activates the release "slow", and upgrades every node but the first server to run its hook.
@@ -93,6 +106,5 @@ func TestHookThatFailsOnTheFirstVersionHaltsUpgradedServers(t *testing.T) {
 func TestUpgradedTrackerServesAgentsOfTheFirstVersion(t *testing.T) {
 	t.Parallel()
 	f := upgradeTrackersOfTheFirstVersion(t)
-	isServed := slices.ContainsFunc(f.getStatus().Servers, func(server e2e.ServerStatus) bool { return server.State != "unreachable" && server.State != "failed" })
-	knownissue.ExpectFailure(t, "an upgraded tracker does not serve a running agent of the first version", !isServed)
+	knownissue.ExpectFailure(t, "an upgraded tracker does not serve a running agent of the first version", f.waitUntilServedOrRefused(t))
 }
