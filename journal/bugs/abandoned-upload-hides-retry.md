@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestFailurePrecedesACommandThatReplacesProvisionalRecords`.
+
+**Successors of deleted tests.** `TestRetryAppliesAlthoughItReplacesProvisionalRecords`

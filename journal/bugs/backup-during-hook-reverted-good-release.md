@@ -13,3 +13,5 @@
 **Cost.** A real crash that is followed by a restore repeats the hook instead of reverting. A snapshot of the block device still looks like a crash unless `state/records` is deleted, as the manual requires.
 
 **Tests.** `TestRestoreExcusesAnUnfinishedHookThatIsExemptFromHalts`, `TestRestoreExcusesAnUnfinishedHookOnlyOnce`, `TestChownAfterACrashDuringTheHookKeepsTheRevert`, `TestBackupFromDuringAHookCausesNoRevert`; `TestRunningHookInTheHistorysBackupCausesNoRevert`, for a backup without `state/`, which the first fix missed.
+
+**Successors of deleted tests.** `TestRestoreExcusesAnUnfinishedHookOnlyOnce`, `TestSnapshotDuringAHookIsNoCrash`

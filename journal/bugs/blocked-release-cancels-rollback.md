@@ -11,3 +11,5 @@
 **Cost.** A server that missed both commands may run two hooks.
 
 **Tests.** `TestRollbackOutlastsAReleaseThatAServerCannotRun`, `TestRevertFollowsAMissedRollback`, `TestRevertSkipsARollbackWhoseHookHasFailed`, `TestLogKeepsTheFailuresOfAReplacedRollback`.
+
+**Successors of deleted tests.** `TestRevertDownloadsTheReleaseOfAMissedRollback`, `TestServerThatRevertedFromARollbackRevertsAgain`, `TestClearHaltDoesNotApplyToAReplacedRollback`

@@ -13,3 +13,5 @@
 **Rejected.** By reasoning: starting the next hook in the same slot at once, which would give an unproven release to a quarter of a rack.
 
 **Tests.** `TestHookThatALaterReleaseCancelsHasNotFailed`, `TestInterruptedServerKeepsItsSlot`, `TestCrashOfACanaryIsNoFailureOfTheEarlierRelease`.
+
+**Successors of deleted tests.** `TestGrantOfANewerReleaseCancelsAHungHook`, `TestFixTakesOverTheSlotOfAHungHook`

@@ -11,3 +11,5 @@
 **Cost and limits.** One write. A canary that crashes before it receives the command is still excused.
 
 **Tests.** `TestClearHaltExcusesNoLaterCrashOnProbation`.
+
+**Successors of deleted tests.** `TestCrashIsAFailureOnlyDuringTheObservation`, `TestClearHaltExcusesOnlyEarlierFailures`

@@ -11,3 +11,5 @@
 **Cost and limits.** One field. A proven release that now crashes its host does so twice.
 
 **Tests.** `TestFirstCrashDuringTheHookOfAProvenReleaseCausesNoRevert` failed before the fix.
+
+**Successors of deleted tests.** `TestCrashDuringAHookRevertsExceptTheFirstOfARollback`

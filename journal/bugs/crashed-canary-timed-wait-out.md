@@ -15,3 +15,5 @@
 **Tests.** `TestCrashesDuringHooksFailTheWait`, `TestSoakTimeSparesHalfOfTheLiveServers`, `TestSoakTimeSparesHalfOfTheUncordonedServers`.
 
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. A server that is silent for a minute under a grant fails the wait (`TestWaitFailsOnlyForFinalFailures`). An earlier `--timeout` gives `timed_out`, since a network fault explains a shorter silence.
+
+**Successors of deleted tests.** `TestWaitFailsOnlyForFinalFailures`, `TestSoakTimeSparesHalfOfTheAvailableServers`

@@ -19,3 +19,5 @@
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. `deploy --bake` sets the observation time (`TestBakeCoversALateCrash`). That entry shows why no system can cover a later crash. `TestReleaseThatKillsItsServersDuringTheBakeHasFailed` covers a crash during a bake with real processes.
 
 The controller's first version made every success final, which brought this bug back under `publish`. It now keeps observing for a minute, and `fleetstatus/survival.go` applies the earlier rule. Its entries cannot resolve a signed `unknown`: they end when a server takes the next release, whether it was frozen or had crashed. So servers report survival as before, and a release without that proof is skipped once they have returned (`TestReturningServersResolveASignedUnknownOutcome`).
+
+**Successors of deleted tests.** `TestSoakTimeSparesHalfOfTheAvailableServers`, `TestHaltOutlastsHostsThatCrashOnceAndStayUp`, `TestCleanExitIsAFailureOnlyDuringTheHook`

@@ -15,3 +15,5 @@
 **Tests.** `TestEmptiedTrackerDoesNotFollowARunningFleetWhoseNodesAllListIt` and `TestEmptiedTrackerDoesNotFollowAnotherFleetThatListsIt`. `TestEmptiedTrackerDoesNotFollowAnotherFleetWhoseTrackersAreDown` was expected to fail.
 
 **Later.** The rejected option replaced this fix: the tracker counts no nodes, and adopts only a history that has it as a member, or that its `--fleet` names ([fleet-identity.md](../fleet-identity.md)). The last test now passes, and has absorbed the second.
+
+**Successors of deleted tests.** `TestEmptiedTrackerDoesNotFollowAnotherFleetWhoseTrackersAreDown`

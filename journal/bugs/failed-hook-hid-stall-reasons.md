@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `TestFailedHookDoesNotHideTheStallOfTheFix`, `TestReasonExplainsARevertThatAwaitsARollback`.
+
+**Successors of deleted tests.** `TestFailedHookDoesNotHideTheStallOfTheFix`, `TestRevertDownloadsTheReleaseOfAMissedRollback`

@@ -13,3 +13,5 @@
 **Cost and limits.** A full origin now gives up its previous release before older ones, and refuses an upload while a rollout is unfinished or a release is staged. The request to the servers can take 6 s. The release is still lost if every server loses its copy, or evicts it for a committed release, before the refill.
 
 **Tests.** `TestUploadEvictsNoLastCopy`, `TestUploadThatNeedsTheSpaceOfALastCopyIsRefused`, `TestUploadEvictsWhatServersKeepAndTheOriginRefillsIt`, and a new rule in `TestRandomLifeCycle`.
+
+**Successors of deleted tests.** `TestUploadEvictsNothingThatAServerKeepsWithoutConsent`, `TestOriginRefillsWhatAFailedUploadHasEvicted`

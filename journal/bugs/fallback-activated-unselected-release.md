@@ -15,3 +15,5 @@
 **Tests.** `TestServerThatMayActivateTheSelectedReleaseSkipsAReplacedRollback`, `TestHaltedCanaryKeepsItsRelease`, `TestServerWithoutAHistoryFollowsNoReplacedRollback`, `TestRunningServerTakesNoEarlierCanaryRelease`; `TestRollbackToALaterReleaseIsAFallbackOnlyAfterARollback`, for the correction of a mistaken rollback, which the first fix dropped.
 
 **Remaining alarms.** The checker demanded that every switch follows the server's newest record, which is stricter than the promise of order. Three later alarms were each a confirmed rollback that a server followed while two failed hooks halted the next release. A second model read those histories, agreed, and wrote the checker's new rule, which allows only that case and still applies the rules for cordons and pauses.
+
+**Successors of deleted tests.** `TestHaltedCanaryTakesTheActiveRelease`, `TestHaltedReleaseIsNoFallback`, `TestPausedServerFollowsAMissedRollbackToALaterPublication`

@@ -11,3 +11,5 @@
 **Cost and limits.** None.
 
 **Tests.** `TestFixKeepsTheLastGoodReleaseInsteadOfTheFailedOne`.
+
+**Successors of deleted tests.** `TestLastGoodReleaseOutlastsAnyNumberOfFailedOnes`, `TestCollectionKeepsTheLastReleaseWhoseHookSucceeded`

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestSilenceOfAServerNeedsAWorkingNetworkAndTracker`.
+
+**Successors of deleted tests.** `TestSilenceCountsOnlyWhileTheTrackerLeadsAndRuns`, `TestSilenceTowardsOneTrackerIsNoFailure`

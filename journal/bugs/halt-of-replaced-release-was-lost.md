@@ -11,3 +11,5 @@
 **Cost.** A rollback whose halt was cleared halts again once it is replaced, on servers that never ran it.
 
 **Tests.** `TestClearHaltDoesNotApplyToAReplacedRollback`, `TestLogKeepsTheFailuresOfAnEarlierCanaryRelease`.
+
+**Successors of deleted tests.** `TestCanaryFailureOutlastsRemovalAndRestaging`, `TestLaterReleaseHidesNoHalt`

@@ -11,3 +11,5 @@
 **Cost.** With hooks, a rollout pauses on a server that has lost every tracker and over half of its rack. A rollback to a proven release does not.
 
 **Tests.** `TestIsolatedServersWaitForTheirRack`.
+
+**Successors of deleted tests.** `TestNoGrantWithoutAMajority`, `TestActivationNeedsCatchUpVerificationAndAGrant`

@@ -13,3 +13,5 @@
 **Tests.** `TestIsolatedTrackerObservesNoSuccess`, `TestTrackerThatMissedTheEndYieldsToOneThatSawIt`.
 
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. Only the leader records a success (`TestOnlyTheControllerDeclaresTheSuccessOfServersWithHooks`).
+
+**Successors of deleted tests.** `TestOnlyTheControllerDeclaresTheSuccessOfServersWithHooks`

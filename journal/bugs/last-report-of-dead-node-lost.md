@@ -12,3 +12,5 @@ Without that report, the announced attempt alone gives the same verdict and text
 **Cost and limits.** One more round trip to the trackers before a hook. 600 repetitions under load lost no report, with or without the first change, so another cause is possible.
 
 **Tests.** `TestMaxUnavailableNeverExcusesServerThatDiedInItsHook`, which is unchanged, failed once. `TestTrackerKnowsOfAHookBeforeItStarts` and `TestWaitNamesTheHookOfAServerWhoseLastReportWasLost` are deterministic, and fail without the later changes.
+
+**Successors of deleted tests.** `TestWaitNamesTheHookOfAServerWhoseLastReportWasLost`, `TestGrantedServerWithoutAReportIsNotUnavailable`

@@ -11,3 +11,5 @@
 **Cost.** A release that the record no longer names is still not reverted to.
 
 **Tests.** `TestRevertNeedsNoHistory`.
+
+**Successors of deleted tests.** `TestRestoredServerWithoutAnyHistoryRevertsOnlyWithConsent`, `TestLastGoodReleaseOutlastsBothHistoryFiles`

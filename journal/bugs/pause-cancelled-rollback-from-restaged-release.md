@@ -11,3 +11,5 @@
 **Cost.** None. A cordon still compares first publications.
 
 **Tests.** `TestRollbackFromARestagedReleaseIsAFallback`, `TestRecallOfARestagedCanaryIsAFallback`.
+
+**Successors of deleted tests.** `TestPausedServerFollowsAMissedRollbackToALaterPublication`, `TestCordonedServerFollowsOnlyARollbackThatWithdrawsItsRelease`

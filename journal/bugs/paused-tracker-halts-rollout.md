@@ -13,3 +13,5 @@
 **Rejected.** By reasoning: a check for a recent pause alone, since a partition has the same effect and cannot be detected locally.
 
 **Tests.** `TestSilenceTowardsOneTrackerIsNoFailure`, `TestMergeOmitsAFailureFromATrackerThatAloneMissesTheServer`.
+
+**Successors of deleted tests.** `TestServerThatOnlyAFollowerReachesIsReachable`, `TestPauseOfTrackerMakesNoNodeAbsent`

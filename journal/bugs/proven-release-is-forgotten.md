@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestRepeatedSuccessKeepsAReleaseProven`.
+
+**Successors of deleted tests.** `TestOnlyARollbackToAGoodReleaseIgnoresFailures`, `TestBrokenServersHaltNoRollbackToProvenRelease`

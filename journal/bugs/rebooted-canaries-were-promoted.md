@@ -11,3 +11,5 @@
 **Cost and limits.** One report field, and one small file on canaries. A power loss of most canaries within that minute needs `clear-halt`. A single canary refuses nothing, and neither does one with a full or restored disk.
 
 **Tests.** `TestCanariesThatCrashedAndRebootedRefuseThePromotion`, `TestOnlyACrashWithinTheProbationOfACanaryIsRemembered`, `TestOnlyCrashesOfMostCanariesOnProbationRefuseThePromotion`.
+
+**Successors of deleted tests.** `TestCrashIsAFailureOnlyDuringTheObservation`, `TestEveryStandingFailureRefusesAPromotion`

@@ -17,3 +17,5 @@
 **Tests.** `TestReportDoesNotWithdrawTheFailureOfATrial`, `TestCanaryOfAFixDoesNotProveTheReleaseThatCrashedIt`, `TestOneRebootedCanaryLeadsToTrials`, `TestCrashesOfSeveralCanariesOutlastTheirReboots`, `TestSecondCrashesAfterRebootsHaltUntilClearHalt`, `TestRolloutResumesAfterOnePowerLoss`; `TestHaltOutlastsHostsThatCrashedOnceAndStayUp` is expected to fail.
 
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. A crash during the observation stands until an operator's command (`TestHaltOutlastsHostsThatCrashOnceAndStayUp`). The cost is that a power loss does too.
+
+**Successors of deleted tests.** `TestHaltOutlastsHostsThatCrashOnceAndStayUp`, `TestCrashOfACanaryOutlastsTheTrackersAndAMove`

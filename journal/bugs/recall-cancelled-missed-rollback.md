@@ -15,3 +15,5 @@ With `--revert-on-hook-failure`, a server that missed both rollbacks also revert
 **Cost.** That revert waits for a download.
 
 **Tests.** `TestMissedRollbackOutlastsTheRecallOfLaterCanaries`, `TestReleaseStaysWithdrawnAfterTheRecallOfLaterCanaries`, `TestRevertFollowsAMissedRollbackBeforeARecall`.
+
+**Successors of deleted tests.** `TestMissedRollbackOutlastsTheRecallOfLaterCanaries`, `TestRevertDownloadsTheReleaseOfAMissedRollback`

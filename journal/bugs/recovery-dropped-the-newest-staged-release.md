@@ -13,3 +13,5 @@
 **Test.** `TestMergeKeepsTheNewestStagedReleaseThatNoHistoryHasSuperseded`.
 
 **Later.** A recovery now [selects one history](../recovery-selection.md), and this merge rule and its test are deleted.
+
+**Successors of deleted tests.** `TestRecoveryKeepsTheStagedReleaseOfTheSelectedSide`

@@ -17,3 +17,5 @@ A model, as a tester, then showed the same loss without `--release`: both sides 
 **Tests.** `TestHaltOutlastsARecoveryThatMovesItsRelease`, `TestMergeContinuesBothRolloutsOfOneRelease`, `TestRevertedServerHasFailedOnAContinuedRelease` and `TestLogMovesFailuresToThePositionOfARecovery`.
 
 **Later.** A recovery [selects one history](../recovery-selection.md), and continues only its rollout. `TestRecoveryMovesThePlanAndTheCanariesWithTheActiveRelease` replaces `TestMergeContinuesBothRolloutsOfOneRelease`.
+
+**Successors of deleted tests.** `TestRecoveryMovesThePlanAndTheCanariesWithTheActiveRelease`, `TestHaltOutlastsARecoveryThatMovesItsRelease`

@@ -11,3 +11,5 @@
 **Test.** `TestLateSuccessEndsAFailureThatARecoveryHasMoved`, an expected failure.
 
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. The controller keeps applying reports to the rollout from which a recovery has moved the release, so a late success ends the failure (`TestLateSuccessEndsTheFailureOfAMovedRelease`).
+
+**Successors of deleted tests.** `TestLateSuccessEndsTheFailureOfAMovedRelease`

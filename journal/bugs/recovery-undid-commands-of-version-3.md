@@ -15,3 +15,5 @@
 **Tests.** `TestRecoveryKeepsCommandsOfAForkAfterTheFleetIsUpgraded` and `TestRecoveryKeepsUncontradictedCommandsFromBeforeTheUpgrade`.
 
 **Later.** A recovery now [selects one history](../recovery-selection.md), and these merge rules and their tests are deleted.
+
+**Successors of deleted tests.** `TestRecoverySelectsASideOfAForkAfterTheFleetIsUpgraded`, `TestRecoveryListsTheDiscardedCommands`

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestSymlinkToAnEarlierReleaseIsRestoredDuringAPause`, `TestOnlyAnEarlierReleaseIsAnOutdatedLink`.
+
+**Successors of deleted tests.** `TestSymlinkThatIsNewerThanTheStateIsNotMovedBack`, `TestSymlinkToAnEarlierReleaseIsRestoredDuringAPause`

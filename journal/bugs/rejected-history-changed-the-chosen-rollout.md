@@ -17,3 +17,5 @@
 **Tests.** `TestRecoveryKeepsTheRollbackAndClearHaltOfOnlyTheChosenHistory`, `TestMergeKeepsTheClearHaltOfAHistoryThatHasReplacedTheChosenRelease`, `TestRecoveryKeepsOnlyTheRollbacksThatPrecedeAReplacedChoice`, `TestMergeDropsTheClearHaltOfAHistoryThatHasOnlyStagedTheChosenRelease`.
 
 **Later.** A recovery now [selects one history](../recovery-selection.md), and these merge rules and their tests are deleted.
+
+**Successors of deleted tests.** `TestRecoveryKeepsTheRollbackAndClearHaltOfOnlyTheChosenHistory`

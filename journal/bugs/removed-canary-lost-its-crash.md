@@ -11,3 +11,5 @@
 **Tests.** `TestCrashOnProbationOutlastsTheRemovalOfTheCanary` is expected to fail. A fix in the trackers must extend its snapshot.
 
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. The crash is an entry of the rollout, which outlasts the server (`TestCanaryFailureOutlastsRemovalAndRestaging`). The controller keeps the crash of a removed server (`TestEveryStandingFailureRefusesAPromotion`).
+
+**Successors of deleted tests.** `TestCanaryFailureOutlastsRemovalAndRestaging`

@@ -11,3 +11,5 @@
 **Cost and limits.** One hook that may be needless. With `--revert-on-hook-failure`, a failure on rotted bytes causes a revert, and needs `retry-hook`.
 
 **Tests.** `TestRunningHookDefersTheHookAfterARepair` and `TestRepairRepeatsAFailedHookUnlessARevertIsDue` failed before the fix.
+
+**Successors of deleted tests.** `TestRunningHookOrCordonDefersTheHookAfterARepair`, `TestRepairRetriesAFailedHookOnceUnderAGrant`, `TestRepairNeitherCancelsNorUndoesARevert`

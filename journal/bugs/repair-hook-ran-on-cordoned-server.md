@@ -11,3 +11,5 @@
 **Cost.** A cordoned service keeps damaged bytes that it has loaded until then.
 
 **Tests.** `TestCordonDefersTheHookAfterARepair`, `TestSelectAction`.
+
+**Successors of deleted tests.** `TestRunningHookOrCordonDefersTheHookAfterARepair`

@@ -11,3 +11,5 @@
 **Cost.** The hook waits for the repair.
 
 **Tests.** `TestSelectAction`.
+
+**Successors of deleted tests.** `TestNextActionAfterAnUnfinishedHook`, `TestActivationNeedsCatchUpVerificationAndAGrant`

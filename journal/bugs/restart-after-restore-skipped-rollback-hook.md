@@ -11,3 +11,5 @@
 **Cost and limits.** One hook that may be needless. The record still omits that former canary. If its backup lacked symlinks, its pending hook therefore loads v1 once v3 is staged.
 
 **Tests.** `TestRestoredActivationIsNotConfirmedAfterARestart` failed before the fix.
+
+**Successors of deleted tests.** `TestRollbackAfterARestoreAndARestartRunsTheHook`

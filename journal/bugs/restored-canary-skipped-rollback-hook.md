@@ -11,3 +11,5 @@
 **Cost.** One hook that may be needless.
 
 **Tests.** `TestRestoredFormerCanaryRunsTheHookOfARollback`, `TestOnlyAnEarlierVersionOmitsCanaries`.
+
+**Successors of deleted tests.** `TestRestoredFormerCanaryRunsTheHookOfARollback`, `TestRollbackRunsNoHookOnlyIfTheServiceIsKnownToRunItsRelease`

@@ -13,3 +13,5 @@
 **Cost.** One hook that may be needless. The agent's next process does not know of the restore.
 
 **Tests.** `TestRollbackRunsTheHookAfterTheWholeFleetIsRestored`, `TestRepeatedRollbackToTheLoadedReleaseRunsNoHook`.
+
+**Successors of deleted tests.** `TestRollbackRunsNoHookOnlyIfTheServiceIsKnownToRunItsRelease`

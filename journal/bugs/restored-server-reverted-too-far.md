@@ -13,3 +13,5 @@
 **Cost and limits.** The revert waits for a download. The server cannot know which hooks succeeded after its backup, so the target may never have run there, or have failed. The record has no outcome for the active release, so a restored canary does not revert to that one.
 
 **Tests.** `TestRestoredServerRevertsToAGoodRolloutAfterItsBackup`, `TestRestoredServerRevertsToNoWithdrawnRollout`, `TestRestoredServerRevertsToNoWithdrawnRestagedRelease`. On real processes, the hooks were v1, v2, v3, v1 before the fix, and v1, v2, v3, v2 after it; with every holder stopped, v1 followed 10 s after the failure.
+
+**Successors of deleted tests.** `TestRevertGoesToTheOneFallback`, `TestFailedRevertOfARestoredServerFallsBackToItsBackup`

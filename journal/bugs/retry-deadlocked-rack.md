@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestRetriesOfTwoReleasesDoNotDeadlock`.
+
+**Successors of deleted tests.** `TestRetryAndCordonEndAHalt`, `TestRetryWaitsForCanariesAndOtherServers`

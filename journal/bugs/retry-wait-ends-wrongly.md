@@ -13,3 +13,5 @@
 **Tests.** `TestHaltEndsAWaitOnlyWhileItsFailuresStand`, `TestRetryWaitsForTheHaltedCanaries`.
 
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. A failure with a pending retry fails no wait (`TestWaitFailsOnlyForFinalFailures`).
+
+**Successors of deleted tests.** `TestWaitFailsOnlyForFinalFailures`

@@ -11,3 +11,5 @@
 **Cost and limits.** The operator then decides. A release that is staged during an uninterrupted run is still withdrawn, since it predates the failure, and the fleet needs the rollback.
 
 **Tests.** A [precondition of `rollback`](script-check-and-command-were-not-atomic.md) has replaced this fix and its tests.
+
+**Successors of deleted tests.** `TestDeploymentScriptRepeatsNoRollbackOverALaterUpload`, `TestDeploymentScriptUndoesNoLaterRelease`

@@ -11,3 +11,5 @@
 **Cost.** Up to 1 s at the exit of an agent within a minute of its hook.
 
 **Tests.** `TestReportWithdrawsOnlyAnEarlierFailure`, `TestServersThatOnlyTheTrackerReachesHaltNothing`, `TestCleanStopAfterTheHookIsNoFailure`, `TestSilenceOfAServerNeedsAWorkingNetworkAndTracker`, `TestRackIsCutOffBeforeEveryDeadlineHasExpired`.
+
+**Successors of deleted tests.** `TestImportedFailureEndsOnlyByASuccess`, `TestCleanExitIsAFailureOnlyDuringTheHook`, `TestPartitionedRacksStopNoOther`, `TestSilenceCountsOnlyWhileTheTrackerLeadsAndRuns`

@@ -11,3 +11,5 @@
 **Cost.** A restarted tracker does not attribute a wholly silent rack to the release. A tester thus got `succeeded` for a release that had killed most servers; that outcome is now `unknown`.
 
 **Tests.** `TestOutcomeIsUnknownWhileMostServersAreSilentSinceTheirHooks`, `TestRestartedTrackerTakesASilentRackForCutOff`, `TestSilentCanariesDoNotFailThePromotion`.
+
+**Successors of deleted tests.** `TestPartitionedRacksStopNoOther`, `TestShortSilenceFailsNoRollout`

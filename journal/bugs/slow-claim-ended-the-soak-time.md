@@ -13,3 +13,5 @@
 **Cost.** A claim that spans the end of the soak time is repeated.
 
 **Test.** `TestAnswerFromWithinTheSoakTimeDoesNotEndIt`. The test above is unchanged, and then passed 96 of 96 runs.
+
+**Successors of deleted tests.** `TestSoakTimeSparesHalfOfTheAvailableServers`, `TestHealthyTimeCoversOnlyConsecutiveReportsOnOneRelease`

@@ -13,3 +13,5 @@
 **Cost and limits.** A restarted server that reaches neither a working tracker nor most servers does not activate. Without trackers, a restart makes up to one connection to each of half of the servers. Restored servers needed [another fix](restored-server-counted-as-intact.md).
 
 **Tests.** `catchup_test.go` in `agent` and `confirmation_test.go` in `tracker` fail with the rules disabled. `TestOneCaughtUpRackPeerSufficesInAnIsolatedRack` had required the bug.
+
+**Successors of deleted tests.** `TestCaughtUpPeerOfAnIsolatedRackConfirmsNothing`

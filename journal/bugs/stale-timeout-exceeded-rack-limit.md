@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestTimeoutOfAnEarlierCallDoesNotSilenceAPeer`, `TestClaimAwaitsAPeerThatTimedOutDuringAnIsolation`.
+
+**Successors of deleted tests.** `TestNoGrantWithoutAMajority`, `TestSilentServerKeepsItsSlot`, `TestRackUsesExactlyItsSlots`

@@ -11,3 +11,5 @@
 **Cost.** One more hook before the next release.
 
 **Tests.** `TestSelectAction`, `TestHistoryIsIncompleteIfNoSymlinkShowsWhetherASwitchTookPlace`.
+
+**Successors of deleted tests.** `TestLostSymlinkIsRestoredAndItsHookNeedsAGrant`, `TestSymlinkShowsWhetherAnInterruptedSwitchTookPlace`

@@ -11,3 +11,5 @@
 **Test.** `TestCrashesOfCanariesOutlastAChangeOfTheTrackers`, an expected failure.
 
 **With the [rollout controller](../rollout-controller.md),** which replaces these rules and their tests. Each cluster inherits the state, and the agent keeps its fault while that stands (`TestCrashOfACanaryOutlastsTheTrackersAndAMove`).
+
+**Successors of deleted tests.** `TestCrashOfACanaryOutlastsTheTrackersAndAMove`

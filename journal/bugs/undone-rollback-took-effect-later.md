@@ -13,3 +13,5 @@
 **Cost.** A cordoned server that is down for a rollback and nine more rollouts keeps its release until `uncordon`.
 
 **Tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestRevertSkipsAnUndoneRollback`.
+
+**Successors of deleted tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestRevertGoesToTheOneFallback`

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestReportedFailureOfACanaryOutlastsItsSubscription`, `TestFailureOfAnUnsubscribedCanaryStands`.
+
+**Successors of deleted tests.** `TestFailureOfAnUnsubscribedCanaryStands`

@@ -13,3 +13,5 @@
 **A later failure.** A hook that failed on an old agent after the trackers' upgrade halted nothing, since its reports are refused. The controller now takes the failure from each refused hello. `TestHookThatFailsOnTheFirstVersionHaltsUpgradedServers` runs the released binary, and times out without that.
 
 **Tests.** `TestFailedHookOfAVersion1ReportBecomesAnAttempt` and `TestUpgradeBindsVersion1NamesInTheOrderOfPublication` fail with the fixes disabled.
+
+**Successors of deleted tests.** `TestFailedHookOfAVersion1ReportIsMigrated`

@@ -11,3 +11,5 @@
 **Cost and limits.** It accepted a lone shard such as `-005-of-163`, so [only the words exempt a counter now](incomplete-sources-under-final-names.md).
 
 **Tests.** `TestProgressInANameAndTextPicklesAreNoDefects` failed before the fix.
+
+**Successors of deleted tests.** `TestUnpaddedTotalCountsShards`

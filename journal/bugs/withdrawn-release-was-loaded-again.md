@@ -11,3 +11,5 @@
 **Cost.** Such a server runs no hook, and restores no lost symlink, until it has downloaded the next release.
 
 **Tests.** `TestRevertOfACanaryFollowsTheActiveRollback`, `TestRestartRepeatsNoHookThatAReplacedRollbackHasWithdrawn`.
+
+**Successors of deleted tests.** `TestRevertGoesToTheOneFallback`, `TestRevertedCanaryFollowsTheRollbackOfAPlan`

@@ -88,6 +88,10 @@ func TestHaltedCanaryTakesTheActiveRelease(t *testing.T) {
 	}
 	late.Start()
 	WaitUntil(t, "the server has run another hook", func() bool { return len(fleet.listHookReleases(late)) > 1 })
+	WaitUntil(t, "the server runs v2, and the halt withholds v3", func() bool {
+		server := fleet.getServer(late)
+		return server.ActiveRelease == "v2" && strings.Contains(server.Reason, "halted")
+	})
 	require.Equal(t, []string{"v1", "v2"}, fleet.listHookReleases(late))
 }
 

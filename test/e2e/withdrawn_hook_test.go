@@ -54,3 +54,33 @@ func TestPauseWithholdsACrashedHook(t *testing.T) {
 	fleet.MustRun("resume")
 	log.waitForLineCount(t, 2)
 }
+
+func TestPauseWithholdsACrashedHookThatWaitsForItsTurn(t *testing.T) {
+	t.Parallel()
+	log, gate := newHookLog(t), newGateFile(t)
+	fleet := startRack(t, 2, "--activation-hook", log.buildCommand("$1")+"; "+gate.buildWait())
+	queued, running := fleet.Agents[0], fleet.Agents[1]
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--stage", "--wait")
+	fleet.MustRun("cordon", running.Name)
+	fleet.MustRun("activate", "v1")
+	log.waitForLineCount(t, 1)
+	queued.Kill()
+	fleet.MustRun("uncordon", running.Name)
+	fleet.waitForServer(queued, "unreachable", "")
+	fleet.MustRun("clear-halt") // A silent server keeps its slot until then.
+	log.waitForLineCount(t, 2)
+	queued.Start()
+	queued.WaitForStderr("caught up with the fleet")
+	fleet.waitForServer(queued, "active", "activation hook has not run yet")
+	fleet.MustRun("pause")
+	queued.WaitForStderr("action=pause")
+	gate.create(t)
+	running.WaitForStderr("hook succeeded")
+	fleet.MustRun("clear-halt") // It takes longer than a grant.
+	WaitUntil(t, "its turn has passed", func() bool {
+		return fleet.getServer(queued).Reason == "paused by an operator" || len(log.readLines()) > 2
+	})
+	require.Len(t, log.readLines(), 2)
+	fleet.MustRun("resume")
+	log.waitForLineCount(t, 3)
+}

@@ -30,9 +30,10 @@ func TestOneEntryGrantsEveryRack(t *testing.T) {
 	fleet, servers := newLargeFleet()
 	var log Log
 	var grantCounts []int
-	for range 6 {
+	// The last entry records the success, which exempts each server's observation from halts.
+	for _, maxSizeKiB := range []int{256, 256, 256, 256, 256, 320} {
 		entry := log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0)
-		require.Less(t, proto.Size(entry), 512<<10)
+		require.Less(t, proto.Size(entry), maxSizeKiB<<10)
 		log = log.ApplyEntry(entry)
 		require.Equal(t, log, DecodeLog(EncodeLog(log)))
 		require.Nil(t, log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0), "the same input changes nothing")
@@ -46,7 +47,13 @@ func TestOneEntryGrantsEveryRack(t *testing.T) {
 		grantCounts = append(grantCounts, grantCount)
 	}
 	require.Equal(t, []int{250, 2500, 2500, 2500, 2250, 0}, grantCounts)
-	require.Equal(t, ResultSucceeded, log.State.Channels["llm"].FindRollout(fleet.Position).Result)
+	expected := &Rollout{
+		Position: fleet.Position, ReleaseName: "v2", Result: ResultSucceeded, InheritsFailures: true, PredatesCluster: true, LacksHistory: true, Entries: map[string]Entry{},
+	}
+	for _, server := range servers {
+		expected.Entries[server.Name] = Entry{Phase: PhaseObserved, IsExempt: true, Location: server.Location}
+	}
+	require.Equal(t, []*Rollout{expected}, log.State.Channels["llm"].Rollouts)
 }
 
 func TestLogStartsFromTheNewestContribution(t *testing.T) {
