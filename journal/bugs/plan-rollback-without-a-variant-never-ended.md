@@ -6,7 +6,7 @@
 
 **Cause.** The wait excused only unreachable and unhealthy servers.
 
-**Fix.** It counts a server without a variant as unavailable, and the error names it. `deploy` of a staged release also warns of servers without a variant.
+**Fix.** It counts a server without a variant as unavailable, does not await the controller's success, and names it in the error. `deploy` of a staged release also warns of servers without a variant.
 
 **Cost and limits.** That server keeps the failed release, since no other exists for it.
 

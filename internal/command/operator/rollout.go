@@ -91,6 +91,8 @@ type rolloutProgress struct {
 	serverCount int
 	// excusableCount counts the unfinished servers that an UnavailableLimit covers, or will once they are absent.
 	excusableCount int
+	// hasUnmatchedServer is set if Rollout.excusesUnmatched has applied to a server, for which the controller keeps waiting.
+	hasUnmatchedServer bool
 	// omitted are the unreachable ephemeral servers, unless they are in servers; see measureProgress.
 	omitted []*fleetstatus.NodeStatus
 }
@@ -133,7 +135,7 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 			continue
 		}
 		if r.excusesUnmatched && phase == phasePending && server.Source.ResolveVariant(release).IsUnresolved() {
-			phase = fleetstatus.PhaseUnavailable
+			phase, progress.hasUnmatchedServer = fleetstatus.PhaseUnavailable, true
 		}
 		if progress.servers[phase] = append(progress.servers[phase], server.Source); phase != fleetstatus.PhaseCordoned {
 			progress.serverCount++
@@ -287,6 +289,6 @@ func (p *rolloutProgress) checkController() (isComplete bool, err error) {
 	running := p.status.ListServers(func(server *fleetstatus.Node) bool {
 		return server.Phase == fleetstatus.PhaseActive && server.IsSwitched && server.Source.IsReachable
 	})
-	canRecord := p.snapshot.HasLeader() && 2*len(running) >= p.serverCount+len(p.omitted) && len(p.servers[fleetstatus.PhaseUnhealthy]) == 0
+	canRecord := p.snapshot.HasLeader() && 2*len(running) >= p.serverCount+len(p.omitted) && len(p.servers[fleetstatus.PhaseUnhealthy]) == 0 && !p.hasUnmatchedServer
 	return p.status.HasSucceeded() || !p.status.IsControlled() || !canRecord, nil
 }

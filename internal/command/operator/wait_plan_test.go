@@ -40,7 +40,7 @@ func TestFixDuringTheRollbackOfAPlanSupersedesIt(t *testing.T) {
 func TestRollbackOfAPlanEndsWithoutAServerThatHasNoVariant(t *testing.T) {
 	fallback := earlier.WithVariants([]record.Release{{Variant: "gpu=h100", ManifestDigest: earlier.ManifestDigest, SizeBytes: fixture.ReleaseSize}})
 	channel := newPlannedChannel(&fallback)
-	matched := fixture.NewServer("b", fixture.WithActive(channel.GetPlanRollback().ResolveVariant("gpu=h100"), fleetstatus.HookSucceeded))
+	matched := fixture.NewServer("b", fixture.WithActive(channel.GetPlanRollback().ResolveVariant("gpu=h100"), fleetstatus.HookSucceeded), fixture.WithHook(0))
 	matched.Labels = "gpu=h100"
 	result, err := runPlanWait(t, channel, fixture.NewSnapshot(channel.ApplyPlanRollback(), fixture.NewServer("a", runsAwaited), matched))
 	require.ErrorContains(t, err, "on 1 of 2 servers, but not on a")

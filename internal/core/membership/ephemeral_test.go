@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
 )
 
 func newEphemeral(index int) Registration {
@@ -69,4 +71,12 @@ func TestCauseOfARemovalOutlastsTheNextRemovals(t *testing.T) {
 		require.NoError(t, table.RemoveWithCause(newEphemeral(index).Name, RemovalDeparted))
 		require.EqualValues(t, RemovalDeparted, table.FindEntry(newEphemeral(max(index-shardCount, 0)).Name).GetRemovalCause(), "index %d", index)
 	}
+}
+
+func TestRemovalKeepsTheCleanExitOfAnOrdinaryNode(t *testing.T) {
+	var table Table
+	require.NoError(t, table.Add(newMember("retired", 1)))
+	require.NoError(t, table.MarkDeparted("retired", record.Position{}))
+	require.NoError(t, table.Remove("retired"))
+	require.EqualValues(t, RemovalDeparted, table.FindEntry("retired").GetRemovalCause())
 }

@@ -168,7 +168,7 @@ const (
 	RemovalUnknown RemovalCause = iota
 	// RemovalRequested follows remove-node, or the expulsion of another fleet's node.
 	RemovalRequested
-	// RemovalDeparted follows the clean exit of an ephemeral node.
+	// RemovalDeparted follows the clean exit of an ephemeral node, or remove-node after that of any other.
 	RemovalDeparted
 	// RemovalExpired follows the silence of an ephemeral node, which may still run.
 	RemovalExpired
@@ -180,6 +180,9 @@ func (t *Table) Remove(name string) error { return t.RemoveWithCause(name, Remov
 // RemoveWithCause replaces the entry of name with a tombstone.
 func (t *Table) RemoveWithCause(name string, cause RemovalCause) error {
 	current := t.FindEntry(name)
+	if current.GetHasDeparted() {
+		cause = RemovalDeparted
+	}
 	tombstone := &trackerpb.Member{
 		Name: name, IsRemoved: true, RemovalCause: uint32(cause),
 		ExpireAfterMilliseconds: current.GetExpireAfterMilliseconds(), ShardEpoch: current.GetShardEpoch(),
