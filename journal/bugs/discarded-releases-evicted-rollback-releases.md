@@ -13,4 +13,4 @@ A node cannot infer the marker from the recent releases either: staging an activ
 
 **Cost and limits.** A discarded release takes four entries of the table instead of two. An origin keeps up to `--retain-releases` discarded releases more, while they fit. A server keeps what it last ran, discarded or not. A recovery by an earlier version left no markers.
 
-**Tests.** `TestDiscardedReleasesDisplaceNoRollbackRelease`, `TestDiscardedReleasesRankBelowAllOthers`, `TestReleaseIsDiscardedUntilACommandSelectsIt`, `TestDiscardedNamesEvictNoSelectedName`, `TestRecentReleasesOfTheSelectedHistoryKeepTheirEntries`, `TestDiscardedReleasesAreRetainedLikeStagedOnes`.
+**Tests.** `TestDiscardedReleasesDisplaceNoRollbackRelease`, `TestDiscardedReleasesRankBelowAllOthers`, `TestLastGoodReleaseOutranksDiscardedOnes`, `TestReleaseIsDiscardedUntilACommandSelectsIt`, `TestDiscardedNamesEvictNoSelectedName`, `TestRecentReleasesOfTheSelectedHistoryKeepTheirEntries`, `TestDiscardedReleasesAreRetainedLikeStagedOnes`.

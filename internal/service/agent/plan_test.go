@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/test/knownissue"
 )
 
 func newRelease(name string, sequence uint64) *record.Release {
@@ -93,4 +95,11 @@ func TestIncompleteFallbackOfAPlanIsRetained(t *testing.T) {
 	needs := describeNeeds("", newView(newState(active, active), channel, rollout.Assignment{}), nil)
 	require.NotContains(t, needs.RunningIDs, fallback.GetID())
 	require.Equal(t, fallback.GetID(), needs.RetainedIDs[0])
+}
+
+func TestFailedCanaryPinsTheActiveReleaseBesideAStagedFix(t *testing.T) {
+	active, lastGood, failed, fix := newRelease("v1", 1), newRelease("v2", 2), newRelease("v3", 3), newRelease("v4", 4)
+	needs := describeNeeds("", newView(newState(failed, lastGood), record.Channel{Active: active, Staged: fix}, rollout.Assignment{}), []manifest.Digest{active.GetID()})
+	knownissue.ExpectFailure(t, "on a disk for three releases, a failed canary deletes the active one for a staged fix",
+		!slices.Contains(needs.Releases, active) && !slices.Contains(needs.RunningIDs, active.GetID()))
 }

@@ -146,20 +146,30 @@ func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 	if plan := channel.GetPlan(); plan != nil && plan.Fallback != nil {
 		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(plan.Fallback)...)
 	}
-	for _, release := range o.replicas.ListNewest(needs.Name) {
-		needs.RetainedIDs = append(needs.RetainedIDs, release.GetID())
-	}
-	// Failed releases do not displace the last good one, unless the origin keeps none for a rollback.
-	if index := slices.IndexFunc(channel.PastRollouts, func(past record.PastRollout) bool { return past.IsGood }); index >= 0 && o.config.RetainedReleaseCount > 1 {
-		for _, id := range listContentIDs(&channel.PastRollouts[index].Release) {
-			if !slices.Contains(needs.RetainedIDs, id) {
-				needs.RetainedIDs = append(needs.RetainedIDs, id)
-			}
-		}
-	}
+	needs.RetainedIDs = append(needs.RetainedIDs, listRetainedIDs(state, needs.Name, o.replicas.ListNewest(needs.Name), o.config.RetainedReleaseCount)...)
 	if running := o.engine.refill.Load(); running != nil && slices.Contains(needs.RetainedIDs, running.GetID()) && allowsRefill(state) {
 		needs.Refill = &running.Release
 	}
+}
+
+// listRetainedIDs returns the IDs of newest, which is the result of replica.Set.ListNewest. Failed and
+// discarded releases do not displace the last good one, unless retainedCount keeps none for a rollback.
+func listRetainedIDs(state record.State, channelName string, newest []record.Release, retainedCount int) (ids []manifest.Digest) {
+	for _, release := range newest {
+		ids = append(ids, release.GetID())
+	}
+	pastRollouts := state.GetChannel(channelName).PastRollouts
+	goodIndex := slices.IndexFunc(pastRollouts, func(past record.PastRollout) bool { return past.IsGood })
+	if goodIndex < 0 || retainedCount <= 1 {
+		return ids
+	}
+	goodIDs := slices.DeleteFunc(listContentIDs(&pastRollouts[goodIndex].Release), func(id manifest.Digest) bool { return slices.Contains(ids, id) })
+	if len(goodIDs) == 0 {
+		return ids
+	}
+	markers := state.Names.IndexDiscardMarkers()
+	selected := slices.DeleteFunc(slices.Clone(newest), func(release record.Release) bool { return markers.IsDiscarded(channelName, &release) })
+	return slices.Insert(ids, len(selected), goodIDs...)
 }
 
 func listContentIDs(release *record.Release) (ids []manifest.Digest) {

@@ -1,0 +1,36 @@
+package chunking
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/chunking/layout/layouttest"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/test/knownissue"
+)
+
+func TestContentHashDistinguishesConstructedFiles(t *testing.T) {
+	hashFile := func(incrementedOffset int) uint64 {
+		// XXH3 only adds a word to its sums if the low half equals that of the public secret, so two such words may trade an increment.
+		file := make([]byte, leafSize)
+		copy(file, "\xb8\xfe\x6c\x39")
+		copy(file[64:], "\x7c\x01\x81\x2c")
+		file[incrementedOffset]++
+		sum, err := HashContent(bytes.NewReader(file), manifest.FingerprintXXH3)
+		require.NoError(t, err)
+		return sum
+	}
+	knownissue.ExpectFailure(t, "files can be constructed that have the fingerprint of others", hashFile(4) == hashFile(64+4))
+}
+
+func TestSparseModelWhoseLastTensorIsZeroIsAccepted(t *testing.T) {
+	const tensorSize = 8 << 20
+	content := layouttest.EncodeSafetensors("", []layouttest.Tensor{{Name: "a", Data: bytes.Repeat([]byte{1}, tensorSize)}, {Name: "b", Data: make([]byte, tensorSize)}})
+	directory := writeTree(t, map[string][]byte{"model.safetensors": content[:len(content)-tensorSize]})
+	require.NoError(t, os.Truncate(directory+"/model.safetensors", int64(len(content))))
+	knownissue.ExpectFailure(t, "a complete sparse model cannot be told from an unfinished one", errors.Is(scanAndCheck(t, directory), ErrIncomplete))
+}
