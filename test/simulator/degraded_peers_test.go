@@ -72,7 +72,7 @@ func TestHealthyServersFinishAmongGeneratedDegradations(t *testing.T) {
 func TestHealthyServerAmongMixedDegradationsIsNearItsFloor(t *testing.T) {
 	const expectedFloors = 3.0
 	// Each seed has missed expectedFloors. Those with a higher limit still do.
-	for seed, maxFloors := range map[uint64]float64{50: 3, 78: 4, 115: 3, 140: 6.5, 197: 3, 294: 3, 1216: 3} {
+	for seed, maxFloors := range map[uint64]float64{50: 3, 78: 4, 115: 3, 140: 4.7, 197: 3, 294: 3, 1088: 10, 1104: 3, 1150: 3, 1216: 3} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			floors := measureGeneratedDegradation(t, seed).Floors
@@ -90,7 +90,7 @@ func TestDirectImportsAmongDegradedPeersEnterASiteOnce(t *testing.T) {
 		maxCopies float64
 	}{
 		"rack peers are slow":              {197, 2.6},
-		"rack peers accept no connections": {140, 7},
+		"rack peers accept no connections": {140, 5.7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

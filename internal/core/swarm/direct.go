@@ -171,6 +171,9 @@ func (n *Node) checkTrialGrowth() {
 
 func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 	switch d := &n.direct; {
+	case regularRate > 0 && n.mustYieldUplink():
+		d.deactivate(n.now)
+		d.trialAt = time.Time{}
 	case d.isActive && directRate > minDirectGain*max(regularRate, d.baselineRate) && n.completesDirectPieces(directRate, d.backoff):
 		if d.trial.isRunning = false; n.completesDirectPieces(directRate, d.backoff/2) {
 			d.backoff /= 2
@@ -187,6 +190,12 @@ func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 			d.trialAt = n.now.Add(max(d.retryAt.Sub(n.now), 0) + n.chooseTrialDelay())
 		}
 	}
+}
+
+// mustYieldUplink reports whether this node's direct imports would only slow the rack peer that supplies it.
+// A healthy server among slow peers is suspected too, but reaches all of them.
+func (n *Node) mustYieldUplink() bool {
+	return n.shouldYieldUplink && n.isSchedulerResponsive(n.now) && slices.ContainsFunc(n.neighbors, n.isUnreachableNeighbor)
 }
 
 // completesDirectPieces reports whether directRate delivers a piece within backoff, which grows with each failed trial. Many servers

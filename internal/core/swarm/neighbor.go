@@ -36,11 +36,12 @@ type neighborhood struct {
 
 // A neighbor is a rack peer whose holdings this node subscribes to.
 type neighbor struct {
-	name          string
-	inventory     pieceset.Inventory
-	recent        recentHoldings
-	heardAt       time.Time // of its latest Have, or of the subscription
-	resubscribeAt time.Time // zero unless it is disconnected
+	name            string
+	inventory       pieceset.Inventory
+	recent          recentHoldings
+	heardAt         time.Time // of its latest Have, or of the subscription
+	resubscribeAt   time.Time // zero unless it is disconnected
+	unansweredSince time.Time // since when inventory has had no snapshot
 
 	fetchCount   int
 	failureCount int // consecutive fetches that failed or were late
@@ -117,6 +118,11 @@ func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 	return min(n.now.Sub(r.heardAt), n.now.Sub(c.startedAt)) < timeout || (holding != nil && !c.Pieces.IsSuperSet(holding.Pieces))
 }
 
+// isUnreachableNeighbor reports whether r has long left a subscription unanswered. It then has no fetch that could fail.
+func (n *Node) isUnreachableNeighbor(r *neighbor) bool {
+	return !r.inventory.HasSnapshot() && n.now.Sub(r.unansweredSince) > n.Tuning.SessionTimeout+n.computeTimeout()
+}
+
 // hasWorkingNeighbor reports whether a neighbor that has not failed holds a missing piece of c.
 func (n *Node) hasWorkingNeighbor(c *content) bool {
 	return slices.ContainsFunc(n.neighbors, func(r *neighbor) bool {
@@ -136,7 +142,7 @@ func (n *Node) updateSubscriptions() {
 	})
 	for _, name := range chosen {
 		if current := n.findNeighbor(name); current == nil {
-			n.neighbors = append(n.neighbors, &neighbor{name: name, heardAt: n.now})
+			n.neighbors = append(n.neighbors, &neighbor{name: name, heardAt: n.now, unansweredSince: n.now})
 			n.sendSubscribe(name, false)
 		} else if !current.resubscribeAt.IsZero() && !n.now.Before(current.resubscribeAt) {
 			current.resubscribeAt = n.now.Add(n.Tuning.MaxBackoff)
@@ -156,6 +162,9 @@ func (n *Node) handleNeighborDisconnect(name string) {
 		source.hasFailed = true
 	}
 	if r := n.findNeighbor(name); r != nil {
+		if r.inventory.HasSnapshot() {
+			r.unansweredSince = n.now
+		}
 		r.inventory, r.resubscribeAt, n.checkAt = pieceset.Inventory{}, n.now.Add(n.Tuning.RetryInterval), n.now
 	}
 }

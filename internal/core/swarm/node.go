@@ -285,7 +285,7 @@ func (n *Node) extendDeadlines(stall time.Duration) {
 		c.suppliedAt = c.suppliedAt.Add(stall)
 	}
 	for _, current := range n.neighbors {
-		current.heardAt = current.heardAt.Add(stall)
+		current.heardAt, current.unansweredSince = current.heardAt.Add(stall), current.unansweredSince.Add(stall)
 	}
 	for _, source := range n.direct.sources {
 		source.usedAt = source.usedAt.Add(stall)

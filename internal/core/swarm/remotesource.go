@@ -103,7 +103,8 @@ func (n *Node) updateRemoteSources() {
 				return other != f.remote && other.latency > 0 &&
 					n.now.Sub(f.waitingSince) > tuning.ScaleDuration(max(other.latency, n.Tuning.MinQueueTime), n.Tuning.LateFactor)
 			})
-			if isLate {
+			// A silent source must not keep the last pieces from the others for a whole trial.
+			if isLate || (d.directBytes == 0 && f.content.missingCount <= len(d.sources) && n.now.Sub(f.progressAt) > n.computeTimeout()) {
 				n.releasePiece(f)
 			}
 			f.remote.usedAt = n.now

@@ -27,6 +27,7 @@ type follower struct {
 	permitRequests    []*swarmpb.Permit
 	starvedContents   []uint64
 	availableContents []uint64 // according to the latest directive
+	shouldYieldUplink bool     // likewise
 
 	capsIgnoredSince              time.Time // first directive that lacked the reported caps, or zero
 	hasUnreportedCaps             bool
@@ -123,8 +124,9 @@ func (n *Node) flushReport() {
 	if n.isReportRequested || n.reportInterval < n.Tuning.IdleInterval || len(n.downloads) == 0 || n.needsSnapshot {
 		report.Have = n.drainChanges(&n.forScheduler)
 	}
+	reportsUnreachable := len(n.neighbors) > 1 // The sole report of a rack of two would suspect a server that is starting.
 	for _, r := range n.neighbors {
-		if r.failureCount > 0 && len(n.downloads) > 0 {
+		if (r.failureCount > 0 || (reportsUnreachable && n.isUnreachableNeighbor(r))) && len(n.downloads) > 0 {
 			report.FailingPeers = append(report.FailingPeers, r.name)
 		}
 	}
@@ -160,6 +162,7 @@ func (n *Node) applyDirective(directive *swarmpb.Directive) {
 	if !directive.GetNeedsSnapshot() {
 		n.uplinkCapacity = directive.GetCapacityBytesPerSecond()
 	}
+	n.shouldYieldUplink = directive.GetShouldYieldUplink()
 	n.direct.competingRate = float64(directive.GetCompetingBytesPerSecond())
 	n.standbyOrder, n.availableContents = int(directive.GetStandbyOrder()), directive.GetAvailableContents()
 	n.batchInterval = scheduler.DecodeDuration(directive.GetBatchIntervalMs(), n.Tuning.IdleInterval)

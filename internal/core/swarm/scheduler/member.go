@@ -148,7 +148,7 @@ func (s *Scheduler) updateSuspects(r *rack) {
 		}
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(r.members), func(a, b *member) int { return reportCounts[b] - reportCounts[a] }) {
-		if m.isResponsive && m.slowUntil.IsZero() && (reportCounts[m] == 0 || (reportCounts[m] < failureQuorum && !s.acceptsSoleReport(m))) {
+		if m.isResponsive && m.slowUntil.IsZero() && (reportCounts[m] == 0 || (reportCounts[m] < failureQuorum && !s.acceptsSoleReport(m) && !m.failsServingPeer())) {
 			m.suspectedAt = time.Time{}
 			continue
 		}
@@ -275,6 +275,7 @@ func (s *Scheduler) flushDirectives() {
 		m.directive, m.reportInterval = nil, interval
 		directive.ReportIntervalMs, directive.BatchIntervalMs = EncodeDuration(interval), EncodeDuration(s.computeBatchInterval())
 		directive.StandbyOrder, directive.CapacityBytesPerSecond = uint32(m.standbyOrder), uint64(m.rack.ingress.capacity)
+		directive.ShouldYieldUplink = m.shouldYieldUplink()
 		directive.CompetingBytesPerSecond = uint64(s.computeCompetingRate(m))
 		if directive.GetNeedsSnapshot() {
 			if followerCount < 0 {
