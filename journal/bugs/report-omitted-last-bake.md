@@ -12,4 +12,4 @@
 
 **Not done.** No page shows the remaining time, since a snapshot lacks the servers' healthy time.
 
-**Tests.** `TestReportOfPlanIncludesEveryBake`
+**Tests.** `TestReportOfPlanIncludesEveryBake`, `TestPlanThatIsReplacedJustAfterItsSuccessHasCompleted`

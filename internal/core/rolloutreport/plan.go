@@ -1,8 +1,11 @@
 package rolloutreport
 
 import (
+	"slices"
+
 	"rackswarm/internal/core/fleetstatus"
 	controller "rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
 )
 
 // applyPlanFailures reports whether the controller has rolled back the plan of the open rollout, and marks the servers that have caused that.
@@ -28,4 +31,14 @@ func (r *rollout) applyPlanFailures(snapshot *fleetstatus.Snapshot) bool {
 	}
 	r.addSample(report.ActivatedCount, false)
 	return true
+}
+
+// hasPlanJustSucceeded reports whether the open rollout awaited only its bake or the controller at the last step, and has since succeeded.
+func (r *rollout) hasPlanJustSucceeded(snapshot *fleetstatus.Snapshot) bool {
+	if r.Progress.Cause != CauseBake && r.Report.DoneCount < r.Report.ServerCount {
+		return false
+	}
+	return snapshot.HasRolloutSucceeded(r.Key.Channel, r.Report.Position) || slices.ContainsFunc(snapshot.State.GetChannel(r.Key.Channel).PastRollouts, func(past record.PastRollout) bool {
+		return past.Release.Position == r.Report.Position && fleetstatus.Outcome(past.Outcome) == fleetstatus.OutcomeSucceeded
+	})
 }

@@ -53,3 +53,13 @@ func TestReportOfRolledBackPlanNamesItsFailedServer(t *testing.T) {
 	require.Equal(t, []any{StateFailed, 0, 0, 1}, []any{report.State, report.DoneCount, report.ActivatedCount, report.FailedCount})
 	require.Regexp(t, `Failure: +a: `+cause, FormatReport(&report, nil))
 }
+
+func TestPlanThatIsReplacedJustAfterItsSuccessHasCompleted(t *testing.T) {
+	for result, expected := range map[controller.Result]State{controller.ResultSucceeded: StateCompleted, controller.ResultNone: StateSuperseded} {
+		tracker, activated, replaced := newTestTracker(t), newBakingSnapshot(1, runsV2, runsV2), newSnapshot(record.Channel{})
+		fixture.EditRollout(activated, v2).IsBaking, fixture.EditRollout(replaced, v2).Result = false, result
+		tracker.observe(1, activated)
+		tracker.observe(1, replaced)
+		require.Equal(t, expected, tracker.listAll()[0].State)
+	}
+}

@@ -203,9 +203,7 @@ func (r *rollout) leaveRecord(snapshot *fleetstatus.Snapshot, now time.Time) {
 		return
 	}
 	channel, gap := snapshot.State.GetChannel(r.Key.Channel), now.Sub(r.Progress.UpdatedAt)
-	hasPlanFailed, hasSucceeded := r.applyPlanFailures(snapshot), slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool {
-		return past.Release.Position == r.Report.Position && fleetstatus.Outcome(past.Outcome) == fleetstatus.OutcomeSucceeded
-	})
+	hasPlanFailed := r.applyPlanFailures(snapshot)
 	r.Report.IsEndUnobserved = r.Report.IsEndUnobserved || gap > maxStepInterval
 	commitIndex := slices.IndexFunc(channel.Recent, func(release record.Release) bool {
 		return release.Name == r.Report.Release && release.Position.Compare(r.Report.Position) > 0
@@ -217,9 +215,9 @@ func (r *rollout) leaveRecord(snapshot *fleetstatus.Snapshot, now time.Time) {
 		r.Report.State, r.Report.EndedAt = StateAbandoned, now
 	case hasPlanFailed && state != StateFailed:
 		r.Report.State, r.Report.EndedAt, r.Report.IsEndLate = StateFailed, now, r.Report.IsEndLate || gap > maxStepInterval
-	case state == StateInProgress && hasSucceeded && r.Progress.Cause == CauseBake && gap <= maxStepInterval: // The last bake ended after the last step.
+	case state == StateInProgress && gap <= maxStepInterval && r.hasPlanJustSucceeded(snapshot):
 		r.Report.State, r.Report.EndedAt, r.Report.HasCompleted = StateCompleted, now, true
-		r.Report.addBottleneck(CauseBake, r.Progress.CauseDetail, gap)
+		r.Report.addBottleneck(r.Progress.Cause, r.Progress.CauseDetail, gap)
 	case state == StateInProgress && slices.ContainsFunc(slices.Collect(maps.Values(r.Progress.Servers)), func(server *serverProgress) bool { return server.HasFailed }):
 		r.Report.State, r.Report.EndedAt = StateFailed, now
 	case (state == StateInProgress || state == StateStaged) && r.Report.IsEndUnobserved:

@@ -46,10 +46,13 @@ func buildReportTable(base *page, reports []rolloutreport.Report) table {
 		if report.IsRollback {
 			name += " (rollback)"
 		}
-		duration := cmp.Or(report.DescribeDuration(), "unknown")
+		duration, cause := cmp.Or(report.DescribeDuration(), "unknown"), report.LimitedBy.Describe()
+		if cause == "" && report.IsTrafficUnknown {
+			cause = "unknown"
+		}
 		result.Rows = append(result.Rows, row{Key: url, URL: url, Cells: []string{
 			name, report.State.Describe(), report.DescribeStart(), duration,
-			fmt.Sprintf("%d of %d", report.DoneCount, report.ServerCount), report.LimitedBy.Describe(),
+			fmt.Sprintf("%d of %d", report.DoneCount, report.ServerCount), cause,
 		}})
 	}
 	return result

@@ -44,7 +44,7 @@ func TestRackCardShowsOnlyObservedTraffic(t *testing.T) {
 	interrupted := newMockSource(downloading)
 	interrupted.now = interrupted.now.Add(time.Minute)
 	interrupted.setSnapshot(finished)
-	require.Contains(t, readPage(t, interrupted, ""), "in unknown out unknown")
+	require.Regexp(t, `in unknown out unknown .* 1 of 1 unknown Commands`, readPage(t, interrupted, ""))
 
 	withoutReport := newMockSource()
 	withoutReport.recorder.NoteInherited(finished)
