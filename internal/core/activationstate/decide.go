@@ -17,6 +17,8 @@ type Inputs struct {
 	// HasController is set while a connected tracker has a leader.
 	HasController bool
 	IsCaughtUp    bool
+	// IsIsolated is set if neither the controller nor enough peers have answered recently, so that Fleet may lack a rollback.
+	IsIsolated bool
 	// LostPosition is that of an earlier canary release that no node holds, or zero.
 	LostPosition record.Position
 	// VerifiedIDs has the record.Release.GetID of each release that is complete, and has had any reread that is due.
@@ -106,7 +108,7 @@ func (v *View) canUndrainPendingHook() bool {
 // newActivation returns the attempt for Assigned if that is verified, or zero.
 func (v *View) newActivation() Attempt {
 	release := newRelease(v.Assigned)
-	if !v.isVerified(release) {
+	if !v.isVerified(release) || v.isWithheldByIsolation() {
 		return Attempt{}
 	}
 	isRunning := v.isLoaded() && v.isLatestLoad && v.HookState == fleetstatus.HookSucceeded && v.health != rollout.HealthUnhealthy
@@ -115,6 +117,13 @@ func (v *View) newActivation() Attempt {
 		NeedsGrant: rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks()), SkipsHooks: isRunning && release.isEquivalentTo(v.Current),
 	})
 }
+
+// HasUngrantedSwitch reports whether Inputs.IsIsolated would withhold Assigned. A rollback is never withheld.
+func (v *View) HasUngrantedSwitch() bool {
+	return v.Assigned != nil && !v.Assigned.IsRollback && !rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks())
+}
+
+func (v *View) isWithheldByIsolation() bool { return v.inputs.IsIsolated && v.HasUngrantedSwitch() }
 
 func (v *View) prependDrain(attempt Attempt) Attempt {
 	if v.config.HasPreActivationHook && !attempt.SkipsHooks {

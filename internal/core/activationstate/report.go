@@ -65,6 +65,8 @@ func (v *View) explainState() string {
 		return v.healthCause
 	case v.HasUnconfirmedCrash:
 		return "the agent restarted during the hook; it waits for the trackers' leader, which knows whether that hook has succeeded"
+	case v.inputs.IsCaughtUp && v.isWithheldByIsolation() && v.isVerified(newRelease(v.Assigned)):
+		return "waiting for a majority of the trackers or of the servers, since the release may have been rolled back"
 	case v.explainUnprovenDisk() != "":
 		return v.explainUnprovenDisk()
 	case v.inputs.PossibleHolder != "" && v.Assigned != nil && v.Assigned.Position != newRelease(v.Channel.SelectRelease(v.config.Self)).Position &&

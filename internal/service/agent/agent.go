@@ -122,6 +122,7 @@ func (a *agentRole) run(ctx context.Context) error {
 	a.services.Go(func() { a.preserveActiveRecords(ctx, a.node.ledger, a.node.config.Credentials) })
 	a.services.Go(func() { a.fetchFallbackManifests(ctx, a.node) })
 	a.services.Go(func() { a.detectLostCanaryReleases(ctx) })
+	a.services.Go(func() { a.isolation.run(ctx, a.onChange) })
 	a.services.Go(func() { a.store.WatchClosedReleases(ctx, a.onChange) })
 	a.services.Go(func() { a.store.UnshareFiles(ctx) })
 	a.replicas.Run(ctx, a.reconcileChannels)

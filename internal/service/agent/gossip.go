@@ -73,6 +73,7 @@ type gossip struct {
 	startedAt                 time.Time
 	continuity                *record.Continuity
 	merged                    mergedSet
+	answersRequested          wakeup.Signal // by a peer, for isolationDetector.collectRequestedAnswers
 	hasLoggedConflict         atomic.Bool
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
@@ -82,7 +83,7 @@ type gossip struct {
 func newGossip(ledger *record.Ledger, session trackerSession, peers *peerDirectory, logger *slog.Logger) *gossip {
 	return &gossip{
 		ledger: ledger, session: session, peers: peers, logger: logger, caughtUp: make(chan struct{}), recordConfirmed: make(chan struct{}),
-		startedAt: time.Now(), continuity: ledger.TrackContinuity(),
+		answersRequested: wakeup.NewSignal(), startedAt: time.Now(), continuity: ledger.TrackContinuity(),
 	}
 }
 
@@ -120,14 +121,19 @@ func (g *gossip) run(ctx context.Context) {
 // exchangeRecords returns the peer's response once the ledger is at least as
 // new as the peer's, or nil if the exchange failed. An empty peer.Name matches any other node.
 func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *agentpb.GossipResponse {
+	if wakeup.IsClosed(g.recordConfirmed) {
+		return g.exchangeAnswers(ctx, peer, 0, false)
+	}
+	return g.exchangeAnswers(ctx, peer, time.Since(g.startedAt), false)
+}
+
+// exchangeAnswers is exchangeRecords, and requests the answers of up to maxAge that the peer has received.
+func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxAge time.Duration, needsMoreAnswers bool) *agentpb.GossipResponse {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	request := &agentpb.GossipRequest{
 		Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone(),
-		TrackerAddresses: g.session.ListFleetTrackerAddresses(),
-	}
-	if !wakeup.IsClosed(g.recordConfirmed) {
-		request.MaxAnswerAgeMilliseconds = time.Since(g.startedAt).Milliseconds()
+		TrackerAddresses: g.session.ListFleetTrackerAddresses(), MaxAnswerAgeMilliseconds: maxAge.Milliseconds(), NeedsMoreAnswers: needsMoreAnswers,
 	}
 	if !g.session.IsConnected() {
 		request.MembersDigest = new(g.peers.getMembersDigest())
@@ -202,6 +208,9 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	}
 	if request.GetNeedsMembers() || request.MembersDigest != nil && g.session.IsConnected() && request.GetMembersDigest() != computeMembersDigest(g.peers.getFleet()) {
 		g.peers.encodeMembers(response)
+	}
+	if request.GetNeedsMoreAnswers() {
+		g.answersRequested.Notify()
 	}
 	g.lastCaller.Store(new(request.GetAddress()))
 	return response, nil

@@ -27,6 +27,8 @@ type channelPlan struct {
 	needs     replica.Channel
 	linkedID  manifest.Digest // of the release that the symlink names
 	currentID manifest.Digest // of activationstate.State.Current
+	// hasUngrantedSwitch is the result of activationstate.View.HasUngrantedSwitch.
+	hasUngrantedSwitch bool
 	// usable has, by ID, the open releases that the activator may use once they are sealed. Each already requires the reread that is due.
 	usable map[manifest.Digest]*storage.Release
 }

@@ -22,6 +22,7 @@ type reconciler struct {
 	engine        *fallbackEngine
 	replicas      *replica.Set
 	subscriptions subscriptions
+	isolation     *isolationDetector
 	plan          atomic.Pointer[plan]
 
 	// Only the goroutine of replica.Set.Run uses the remaining fields.
@@ -49,7 +50,7 @@ func newReconciler(n *node) *reconciler {
 	replicas := replica.NewSet(config)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)
-	return &reconciler{store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, switchers: map[string]*switcher{}}
+	return &reconciler{store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, isolation: newIsolationDetector(n.gossip), switchers: map[string]*switcher{}}
 }
 
 // onChange requests another pass. It never blocks.
@@ -68,6 +69,11 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 		next.channels, needs = append(next.channels, channel), append(needs, channel.needs)
 	}
 	next.replicas = r.replicas.Apply(ctx, needs)
+	hasController := slices.ContainsFunc(next.channels, func(channel *channelPlan) bool { return channel.inputs.HasController })
+	isIsolated := r.isolation.checkIsolation(hasController, slices.ContainsFunc(next.channels, func(channel *channelPlan) bool { return channel.hasUngrantedSwitch }))
+	for _, channel := range next.channels {
+		channel.inputs.IsIsolated = isIsolated
+	}
 	r.publishPlan(next)
 }
 
@@ -76,6 +82,7 @@ func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest
 	inputs := s.readInputs(state, heldDigests)
 	view := s.activator.GetMachine().Evaluate(inputs)
 	channel := &channelPlan{switcher: s, inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), linkedID: view.GetLinkedID(), currentID: view.Current.GetID()}
+	channel.hasUngrantedSwitch = view.HasUngrantedSwitch()
 	s.storeVariantMarks(view, state)
 	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, state.GetChannel(s.channel), time.Now())
 	return channel

@@ -33,12 +33,14 @@ type GossipRequest struct {
 	NeedsMembers bool `protobuf:"varint,3,opt,name=needs_members,json=needsMembers,proto3" json:"needs_members,omitempty"`
 	// The caller's trackers, from its flags and its record.
 	TrackerAddresses []string `protobuf:"bytes,4,rep,name=tracker_addresses,json=trackerAddresses,proto3" json:"tracker_addresses,omitempty"`
-	// While the caller catches up: the time since it started.
+	// While the caller catches up: the time since it started. Also set while it checks whether it is isolated.
 	MaxAnswerAgeMilliseconds int64 `protobuf:"varint,5,opt,name=max_answer_age_milliseconds,json=maxAnswerAgeMilliseconds,proto3" json:"max_answer_age_milliseconds,omitempty"`
 	// While the caller has no tracker: the digest of its member list.
 	MembersDigest *uint64 `protobuf:"fixed64,70,opt,name=members_digest,json=membersDigest,proto3,oneof" json:"members_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Asks the peer to collect answers for the caller's next request, since it may reach nodes that the caller does not.
+	NeedsMoreAnswers bool `protobuf:"varint,6,opt,name=needs_more_answers,json=needsMoreAnswers,proto3" json:"needs_more_answers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -111,6 +113,13 @@ func (x *GossipRequest) GetMembersDigest() uint64 {
 		return *x.MembersDigest
 	}
 	return 0
+}
+
+func (x *GossipRequest) GetNeedsMoreAnswers() bool {
+	if x != nil {
+		return x.NeedsMoreAnswers
+	}
+	return false
 }
 
 // GossipResponse completes the exchange.
@@ -298,14 +307,15 @@ var File_internal_service_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\x95\x02\n" +
+	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\xc3\x02\n" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
 	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\x12+\n" +
 	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12=\n" +
 	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\x12*\n" +
-	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01B\x11\n" +
+	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01\x12,\n" +
+	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswersB\x11\n" +
 	"\x0f_members_digest\"\xbb\x03\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +

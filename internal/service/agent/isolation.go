@@ -1,0 +1,155 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/support/wakeup"
+)
+
+// A running agent that has lost the trackers' leader cannot tell their outage from its own partition, behind which
+// it would miss a rollback. It switches without a grant only while most servers, or a quorum of the voters, answer.
+
+const (
+	// maxAnswerAge is how long an answer counts, and answerRefreshAge when it is requested again.
+	maxAnswerAge     = time.Minute
+	answerRefreshAge = 45 * time.Second
+	// The first fastRoundCount rounds of requests are fastRoundInterval apart, and later ones gossipInterval.
+	fastRoundCount    = 15
+	fastRoundInterval = time.Second
+	// A fleet of up to smallFleetSize nodes is asked at once. In a larger one, the answers are relayed.
+	smallFleetSize = 32
+)
+
+// isolationDetector decides activationstate.Inputs.IsIsolated.
+type isolationDetector struct {
+	gossip *gossip
+	// lostAt is when the agent last had the controller, or nil while it has it.
+	lostAt atomic.Pointer[time.Time]
+	// isNeeded is set while a switch depends on the result.
+	isNeeded atomic.Bool
+	wake     wakeup.Signal
+}
+
+func newIsolationDetector(g *gossip) *isolationDetector {
+	d := &isolationDetector{gossip: g, wake: wakeup.NewSignal()}
+	d.lostAt.Store(&g.startedAt)
+	return d
+}
+
+// checkIsolation reports whether the agent is isolated. It is false unless hasPendingSwitch is set.
+func (d *isolationDetector) checkIsolation(hasController, hasPendingSwitch bool) bool {
+	if hasController {
+		d.lostAt.Store(nil)
+	} else {
+		d.lostAt.CompareAndSwap(nil, new(time.Now()))
+	}
+	isNeeded := !hasController && hasPendingSwitch
+	if wasNeeded := d.isNeeded.Swap(isNeeded); isNeeded && !wasNeeded {
+		d.wake.Notify()
+	}
+	return isNeeded && len(d.listAwaitedPeers(maxAnswerAge)) > 0
+}
+
+// listAwaitedPeers returns the peers that have not answered within maxAge and since lostAt, or none if the others suffice.
+func (d *isolationDetector) listAwaitedPeers(maxAge time.Duration) (awaited []topology.Member) {
+	g, since := d.gossip, time.Now().Add(-maxAge)
+	if lostAt := d.lostAt.Load(); lostAt != nil && lostAt.After(since) {
+		since = *lostAt
+	}
+	poll, fleet, serverCount, answerCount := g.buildPoll(), g.peers.getFleet(), 0, 0
+	for index := range poll.Nodes {
+		node := &poll.Nodes[index]
+		if node.Name == g.peers.selfName {
+			node.HasLostRecords, node.IsContinuous = false, true
+		} else if node.HasAnswered = !g.merged.findAnswer(node.Name).answeredAt.Before(since); !node.HasAnswered {
+			if peer, isKnown := fleet.FindMember(node.Name); isKnown {
+				awaited = append(awaited, peer)
+			}
+		}
+		if !node.IsOrigin {
+			if serverCount++; node.HasAnswered {
+				answerCount++
+			}
+		}
+	}
+	if 2*answerCount > serverCount || poll.CheckQuorum() == nil {
+		return nil
+	}
+	return awaited
+}
+
+// run requests answers while they are needed, so that they precede the end of the download. It calls onChange
+// whenever the result of checkIsolation may have changed, and returns when ctx ends.
+func (d *isolationDetector) run(ctx context.Context, onChange func()) {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	exchanges.Go(func() { d.collectRequestedAnswers(ctx) })
+	for d.wake.Wait(ctx) {
+		for roundCount := 0; d.isNeeded.Load() && ctx.Err() == nil; roundCount++ {
+			targets := d.selectTargets()
+			if len(targets) == 0 {
+				roundCount = -1
+			}
+			for _, peer := range targets {
+				needsMoreAnswers := roundCount > 0
+				exchanges.Go(func() {
+					if d.requestAnswer(ctx, peer, needsMoreAnswers) {
+						onChange()
+					}
+				})
+			}
+			interval := fastRoundInterval
+			if roundCount >= fastRoundCount {
+				interval = gossipInterval
+			}
+			wakeup.Sleep(ctx, addJitter(interval))
+			onChange()
+		}
+	}
+}
+
+// selectTargets returns the peers of one round. Some have answered already, and relay the answers of others.
+func (d *isolationDetector) selectTargets() []topology.Member {
+	awaited := d.listAwaitedPeers(answerRefreshAge)
+	if len(awaited) == 0 || !d.gossip.isCaughtUp() { // The catch-up collects answers itself.
+		return nil
+	}
+	rackPeers, remotePeers := d.gossip.peers.listPeers()
+	if len(rackPeers)+len(remotePeers) < smallFleetSize {
+		return append(rackPeers, remotePeers...)
+	}
+	return slices.Concat(samplePeers(awaited, 1), samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, divideRandomly(sampleSize, len(rackPeers)+1)))
+}
+
+// collectRequestedAnswers asks other racks on behalf of the peers that reach too few servers themselves. It returns when ctx ends.
+func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	for d.gossip.answersRequested.Wait(ctx) {
+		if d.isNeeded.Load() && len(d.selectTargets()) > 0 {
+			continue // run asks them.
+		}
+		_, targets := d.gossip.peers.listPeers()
+		if len(targets) >= smallFleetSize {
+			targets = samplePeers(targets, 1)
+		}
+		for _, peer := range targets {
+			exchanges.Go(func() { d.requestAnswer(ctx, peer, false) })
+		}
+		wakeup.Sleep(ctx, gossipInterval)
+	}
+}
+
+func (d *isolationDetector) requestAnswer(ctx context.Context, peer topology.Member, needsMoreAnswers bool) (hasAnswered bool) {
+	requestedAt := time.Now()
+	response := d.gossip.exchangeAnswers(ctx, peer, maxAnswerAge, needsMoreAnswers)
+	if response != nil {
+		d.gossip.merged.addAnswers(response, requestedAt, response.GetHasLostDisk())
+	}
+	return response != nil
+}
