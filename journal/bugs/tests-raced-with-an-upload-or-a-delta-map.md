@@ -10,4 +10,8 @@
 
 **Wrong guess.** That duplicated requests caused the first. With whole processes suspended at random for up to 0.3 s, 20 runs stayed below 0.53.
 
+**Not reproduced.** These had each failed under load before their earlier fixes, and are unchanged. They passed with the same suspensions:
+`TestMaxUnavailableNeverExcusesServerThatDiedInItsHook`, `TestOriginCountsAsACopyOnlyAfterItsReread`, `TestEmptiedTrackerRecoversRecordsAndServers`, `TestAbandonedUploadYieldsItsSpaceOnTheOrigin` and `TestPromotionUsesBaseOfEachChannel` 8 times,
+`TestRandomLifeCycle` twice with three seeds, and `TestServerThatIsNotUpgradedIsReportedAndAwaited` once with four versions. So the inferred causes of their failures remain unconfirmed.
+
 **Cost.** None. The product and the limits are unchanged.
