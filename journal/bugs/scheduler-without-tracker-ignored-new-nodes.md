@@ -11,4 +11,6 @@ A permit for an unknown source is charged to every site link, and to the share o
 
 **Cost.** After each change of the membership, every node without a tracker receives the whole list once. A peer of an earlier version sends none.
 
+**What remains.** If no node that the scheduler knows has a tracker, it learns nothing, and a new site still stalls under a cap. Permits without its session would let each scheduler of a partitioned site exceed the cap. `TestSiteThatItsOnlySourceDoesNotKnowDownloadsUnderACap` is an expected failure.
+
 **Tests.** `TestSwarmWithoutATrackerLearnsNewMembersFromAConnectedPeer`, `TestPermitsForAnUnknownSourceAreCapped`.

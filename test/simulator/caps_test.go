@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -187,4 +188,20 @@ func TestRackUsesItsWholeCapAfterServersExit(t *testing.T) {
 	}
 	f.advance(capPeriod)
 	f.requireRateAtCap(f.links["s1-r2"].in)
+}
+
+// No node of s1 reaches a tracker, so none can tell its scheduler of s2.
+func TestSiteThatItsOnlySourceDoesNotKnowDownloadsUnderACap(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, `fleet.offline = ["s2-*"]`)
+	complete := f.fleet
+	f.setMembership("s2-*")
+	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--site-link"}, Share: capShare})
+	f.completeFirstRollout()
+	f.fleet = complete
+	f.runStep(scenario.Step{Action: "start"})
+	f.advance(time.Minute)
+	server := f.serversByName["s2-r1-01"]
+	f.findScheduler("s2")
+	knownissue.ExpectFailure(t, "the new site receives nothing", server.computeShare(f.newest.files) == 0)
 }
