@@ -54,3 +54,20 @@ func TestRevocationByNameCoversTheCertificatesOfAnotherOperatorDirectory(t *test
 	runWithCredentials(t, fleet, issueCredentials(t, fleet, "grafana", "--viewer"), "status").RequireSuccess(t)
 	requireRevoked()
 }
+
+func TestRevocationByNameRefusesATrackerWithAnUnlistedCertificate(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	secondOperator, hostCredentials := filepath.Join(t.TempDir(), "operator"), issueCredentials(t, fleet, "host1")
+	require.NoError(t, os.CopyFS(secondOperator, os.DirFS(fleet.OperatorCredentials)))
+	Run(t, "certificate", "renew", hostCredentials, "--credentials", secondOperator).RequireSuccess(t)
+	tracker := fleet.Trackers[0]
+	tracker.Stop()
+	tracker.Args = append(tracker.Args, "--credentials", hostCredentials)
+	tracker.Start()
+	fleet.WaitUntilRegistered()
+	publishEverywhere(t, fleet, "v1", 1)
+
+	fleet.Run("certificate", "revoke", "host1").RequireFailure(t, 1, "is used by tracker", "--force")
+	publishEverywhere(t, fleet, "v2", 2)
+}

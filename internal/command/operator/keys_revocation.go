@@ -58,6 +58,11 @@ func (o *Operator) RevokeCertificates(ctx context.Context, authority *credential
 			o.progress.printLinef("Certificate %s is used by %q.", serial, holders)
 		}
 	}
+	if !isForced {
+		if err := o.checkTrackerNames(ctx, fleet.Trackers, resolver.namedHolders); err != nil {
+			return nil, err
+		}
+	}
 	issued, err := o.issueRecord(ctx, func(next *record.State) error {
 		next.Action = record.ActionRevoke
 		return o.addRevocations(next, authority, serials, resolver.namedHolders...)
@@ -69,6 +74,30 @@ func (o *Operator) RevokeCertificates(ctx context.Context, authority *credential
 		o.progress.warnf("the revocation is committed, but %s is not updated: %v", credentials.RevocationListFile, err)
 	}
 	return issued, nil
+}
+
+// checkTrackerNames refuses namedHolders if one may be the holder of a tracker's certificate. A revocation
+// by name also covers serials that the issuance log lacks, and a tracker reports only its serial.
+func (o *Operator) checkTrackerNames(ctx context.Context, trackers []fleetstatus.Tracker, namedHolders []credentials.Identity) error {
+	var names []string
+	for _, holder := range namedHolders {
+		if holder.Role == credentials.RoleNode {
+			names = append(names, holder.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	for _, tracker := range trackers {
+		identity, err := o.dialer.FetchIdentity(ctx, tracker.Address)
+		if err != nil {
+			return fmt.Errorf("a certificate of %q may be used by tracker %s, which does not answer (%w): %w", names, tracker.Address, err, ErrCertificateInUse)
+		}
+		if slices.Contains(names, identity.Name) {
+			return fmt.Errorf("certificate %s of %q is used by tracker %s: %w", identity.Serial, identity.Name, tracker.Address, ErrCertificateInUse)
+		}
+	}
+	return nil
 }
 
 // listGroupTrackers returns fleet.Trackers and the other members of the group. One that does not answer has only its address.

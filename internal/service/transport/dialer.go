@@ -87,6 +87,16 @@ func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Con
 	return conn, nil
 }
 
+// FetchIdentity returns the identity in the certificate that address presents now.
+func (d *Dialer) FetchIdentity(ctx context.Context, address string) (credentials.Identity, error) {
+	conn, err := d.DialStream(ctx, address, httpProtocol)
+	if err != nil {
+		return credentials.Identity{}, err
+	}
+	defer conn.Close()
+	return conn.GetPeer(), nil
+}
+
 // GetHTTPClient returns the client for https://HOST:PORT URLs of the fleet. It has
 // no timeout and uses no proxy.
 func (d *Dialer) GetHTTPClient() *http.Client { return d.httpClient }
