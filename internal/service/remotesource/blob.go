@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -17,12 +16,8 @@ import (
 	"rackswarm/internal/format/chunking"
 )
 
-const (
-	// maxIgnoredRangeOffset bounds the bytes that are discarded if a server ignores Range, as a hub's mirror may for files outside LFS.
-	maxIgnoredRangeOffset = 32 << 20
-	// maxHeaderTimeout bounds the doubling of headerTimeout.
-	maxHeaderTimeout = 30 * time.Minute
-)
+// maxIgnoredRangeOffset bounds the bytes that are discarded if a server ignores Range, as a hub's mirror may for files outside LFS.
+const maxIgnoredRangeOffset = 32 << 20
 
 var (
 	errRangeIgnored = errors.New("the server ignores the Range header")
@@ -42,8 +37,9 @@ type blob struct {
 	// expectsRedirect is set if url has last led to a server that accepts Range.
 	expectsRedirect atomic.Bool
 	resolveMutex    sync.Mutex
-	// headerWait is added to headerTimeout, in nanoseconds. A proxy may answer only once it has the whole blob, and may start again with each request.
-	headerWait atomic.Int64
+	headerTimer     headerTimer
+	// needsCopy is set once the bytes before a range have not arrived within bodyTimeout.
+	needsCopy atomic.Bool
 
 	copyMutex sync.Mutex
 	// readCopy is set once the content is in a temporary file.
@@ -125,28 +121,12 @@ func (b *blob) resolveTarget(ctx context.Context) (*url.URL, error) {
 	return b.redirectTarget.Load(), nil
 }
 
-// sendGet is httpClient.sendGet with a limit on the wait for the response, which doubles after each expiry.
-func (b *blob) sendGet(ctx context.Context, target *url.URL, byteRange string) (*http.Response, error) {
-	timeout := headerTimeout + time.Duration(b.headerWait.Load())
-	stall := &temporaryError{cause: fmt.Errorf("%s sent no response within %s", target.Host, timeout), isStall: true}
-	ctx, cancel := context.WithCancelCause(ctx) // The caller's context ends it with the response.
-	timer := time.AfterFunc(maxHeaderTimeout, func() { cancel(stall) })
-	var isFinished atomic.Bool
-	defer timer.Stop()
-	defer isFinished.Store(true)
-	trace := &httptrace.ClientTrace{WroteHeaders: func() { // A failure to connect is no stall.
-		if !isFinished.Load() {
-			timer.Reset(timeout)
-		}
-	}}
-	response, err := b.client.sendGet(httptrace.WithClientTrace(ctx, trace), target, byteRange)
-	if err != nil && errors.Is(context.Cause(ctx), stall) {
-		b.headerWait.Store(int64(min(2*timeout, maxHeaderTimeout) - headerTimeout))
-		return nil, stall
-	}
-	if err == nil {
-		b.headerWait.Store(0)
-	}
+// sendGet is httpClient.sendGet with the limit of headerTimer.
+func (b *blob) sendGet(ctx context.Context, target *url.URL, byteRange string) (response *http.Response, err error) {
+	err = b.headerTimer.sendRequest(ctx, target.Host, func(ctx context.Context) (err error) {
+		response, err = b.client.sendGet(ctx, target, byteRange)
+		return err
+	})
 	return response, err
 }
 
@@ -163,10 +143,10 @@ func (b *blob) selectRange(response *http.Response, offset int64, size int) (_ i
 		err = fmt.Errorf("%s answered with Content-Range %q, expected \"bytes %s/%d\"", host, actualRange, formatRange(offset, size), b.size)
 	case response.ContentLength >= 0 && response.ContentLength != b.size:
 		err = fmt.Errorf("%s answered with %d bytes, expected a file of %d", host, response.ContentLength, b.size)
-	case offset > maxIgnoredRangeOffset:
+	case offset > maxIgnoredRangeOffset, b.needsCopy.Load():
 		err = errRangeIgnored
 	default:
-		return &offsetBody{response.Body, offset}, nil
+		return &offsetBody{response.Body, offset, func() { b.needsCopy.CompareAndSwap(false, response.Request.Context().Err() != nil) }}, nil
 	}
 	response.Body.Close()
 	return nil, err
@@ -188,11 +168,14 @@ type offsetBody struct {
 	io.ReadCloser
 
 	remainingOffset int64
+	// onFailure is called if the response ends within those bytes.
+	onFailure func()
 }
 
 func (b *offsetBody) Read(data []byte) (int, error) {
 	discardedBytes, err := io.CopyN(io.Discard, b.ReadCloser, b.remainingOffset)
 	if b.remainingOffset -= discardedBytes; err != nil {
+		b.onFailure()
 		return 0, err
 	}
 	return b.ReadCloser.Read(data)

@@ -29,8 +29,8 @@ var (
 	supportedScheme = regexp.MustCompile(`(?i)^[\s"']*(s3|hf|oci|https?):/`)
 	// userInformation has the scheme as its group. A password may contain slashes.
 	userInformation = regexp.MustCompile(`(?s)^([^/]*/+)(?:[^/@]*:.*|[^/]*)@`)
-	// hostWithPort starts a URL without user information, although an @ may follow.
-	hostWithPort = regexp.MustCompile(`^[^/]*/+[^/@]*:\d+/`)
+	// hostWithPort starts a URL without user information, although an @ may follow. Only these schemes have a port.
+	hostWithPort = regexp.MustCompile(`(?i)^[\s"']*(oci|https?):/+[^/@]*:\d+/`)
 )
 
 // splitScheme returns the scheme of source in lower case, or "" for a local path, and the text after it.

@@ -8,9 +8,12 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -32,7 +35,7 @@ const (
 	defaultRegion = "us-east-1"
 )
 
-// maxListAttemptCount attempts of listTimeout each bound the wait for one page of a listing.
+// maxListAttemptCount attempts of listTimeout each bound the wait for one page of a listing, unless the command has a timeout.
 const maxListAttemptCount = 3
 
 var (
@@ -51,6 +54,10 @@ type s3Bucket struct {
 	client *s3.Client
 	name   string
 	prefix string // empty, or ends with a slash
+
+	headerTimerByKey sync.Map // of *headerTimer
+	// extraListTimeout is added to listTimeout, in nanoseconds.
+	extraListTimeout atomic.Int64
 }
 
 // openS3Bucket returns the bucket at source, which is s3://BUCKET/PREFIX. PREFIX is literal text,
@@ -75,7 +82,10 @@ func openS3Bucket(ctx context.Context, source string) (*s3Bucket, error) {
 	}
 	loaded.RetryMaxAttempts = cmp.Or(loaded.RetryMaxAttempts, maxAttemptCount)
 	client := s3.NewFromConfig(loaded, func(options *s3.Options) {
-		options.UsePathStyle = options.BaseEndpoint != nil // Few other stores have a DNS name for each bucket.
+		options.UsePathStyle = options.BaseEndpoint != nil                                        // Few other stores have a DNS name for each bucket.
+		if buildable, isBuildable := options.HTTPClient.(*awshttp.BuildableClient); isBuildable { // Only the credential providers keep the fixed limit.
+			options.HTTPClient = buildable.WithTransportOptions(func(transport *http.Transport) { transport.ResponseHeaderTimeout = 0 })
+		}
 		if retryer, isV2 := options.Retryer.(aws.RetryerV2); isV2 {
 			options.Retryer = recordingRetryer{retryer}
 		}
@@ -102,7 +112,8 @@ func (b *s3Bucket) selectRegion(ctx context.Context) error {
 	outageErr := b.callDuringOutage(ctx, func() error {
 		_, err = b.listPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1)})
 		refusal := findS3Response(err)
-		if hasRefused = hasRefused || refusal != nil && isTemporaryStatus(refusal.StatusCode); hasRefused && findTemporaryError(err) != nil {
+		_, isStalled := errors.AsType[*temporaryError](err)
+		if hasRefused = hasRefused || refusal != nil && isTemporaryStatus(refusal.StatusCode); isStalled || hasRefused && findTemporaryError(err) != nil {
 			return err
 		}
 		return nil // A store that has never answered is probably misnamed.
@@ -123,9 +134,13 @@ func (b *s3Bucket) selectRegion(ctx context.Context) error {
 }
 
 // listPage repeats a request whose response stalls, breaks off or is no listing, which the SDK does not.
+// If ctx has a deadline, a stall of a request that was sent doubles the timeout, and is a temporaryError.
 func (b *s3Bucket) listPage(ctx context.Context, request *s3.ListObjectsV2Input) (page *s3.ListObjectsV2Output, err error) {
+	_, hasDeadline := ctx.Deadline()
 	for range maxListAttemptCount {
-		requestCtx, cancel := context.WithTimeout(ctx, listTimeout)
+		var isSent atomic.Bool
+		timeout := listTimeout + time.Duration(b.extraListTimeout.Load())
+		requestCtx, cancel := context.WithTimeout(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }}), timeout)
 		page, err = b.client.ListObjectsV2(requestCtx, request)
 		isStalled := err != nil && requestCtx.Err() != nil
 		cancel()
@@ -133,7 +148,11 @@ func (b *s3Bucket) listPage(ctx context.Context, request *s3.ListObjectsV2Input)
 		case ctx.Err() != nil:
 			return page, err
 		case isStalled:
-			err = fmt.Errorf("%w within %s", chunking.ErrStalled, listTimeout)
+			err = fmt.Errorf("%w within %s", chunking.ErrStalled, timeout)
+			if hasDeadline && isSent.Load() {
+				b.extraListTimeout.Store(int64(min(2*timeout, maxHeaderTimeout) - listTimeout))
+				return nil, &temporaryError{cause: err, isStall: true}
+			}
 		case err == nil && page.IsTruncated == nil && page.KeyCount == nil && len(page.Contents) == 0:
 			err = errNoListing
 			// The SDK accepts a document that ends before its root element, and only a length proves that it is complete.
@@ -224,7 +243,13 @@ func (b *s3Bucket) requestRange(ctx context.Context, object chunking.Object, off
 	if strings.HasPrefix(object.Version, `"`) {
 		request.IfMatch = &object.Version
 	}
-	response, err := b.client.GetObject(ctx, request)
+	var response *s3.GetObjectOutput
+	stored, _ := b.headerTimerByKey.LoadOrStore(object.Key, new(headerTimer))
+	timer, _ := stored.(*headerTimer)
+	err := timer.sendRequest(ctx, "the store", func(ctx context.Context) (err error) {
+		response, err = b.client.GetObject(ctx, request)
+		return err
+	})
 	if refusal, isResponse := errors.AsType[*awshttp.ResponseError](err); isResponse {
 		switch refusal.HTTPStatusCode() {
 		case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
