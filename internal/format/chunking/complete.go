@@ -185,8 +185,7 @@ func describeFileDefect(table *layout.Table, inspected inspection, isPresent map
 	defect := cmp.Or(inspected.defect, findUnwrittenRange(table, inspected.holes))
 	// The weights of an OpenVINO graph have no header, and are empty if it has no constants.
 	isRawWeights := (defect == emptyModelDefect || defect == zeroHeaderDefect) && isPresent[strings.TrimSuffix(table.Path, ".bin")+".xml"]
-	// Where Orbax renames no directory, this file marks the commit too.
-	isCommitted := defect == checkpointDefect && path.Base(table.Path) == orbaxMetadataName && isPresent[path.Join(path.Dir(table.Path), "commit_success.txt")]
+	isCommitted := defect == checkpointDefect && path.Base(table.Path) == orbaxMetadataName && isPresent[path.Join(path.Dir(table.Path), orbaxCommitName)]
 	switch {
 	case defect != "" && !isRawWeights && !isCommitted:
 		return defect

@@ -58,7 +58,11 @@ func (d directoryTree) listEntries(ctx context.Context, listing *Listing) error 
 		case !info.IsDir():
 			return fmt.Errorf("source %q is a special file (%s), expected a directory or a regular file", string(d), describeFileType(info.Mode()))
 		}
-		if err := d.startWalk(listing, restartTimeout).addDirectory(ctx, "", listAncestors(string(d)), false); err != nil {
+		walk := d.startWalk(listing, restartTimeout)
+		if err := walk.checkEnclosingCheckpoints(listing.Location); err != nil {
+			return err
+		}
+		if err := walk.addDirectory(ctx, "", listAncestors(string(d)), false); err != nil {
 			return fmt.Errorf("read %s: %w", d, err)
 		}
 		return nil
@@ -73,7 +77,7 @@ func (d directoryTree) startWalk(listing *Listing, restartTimeout func()) *direc
 		absolutePath = directoryTree(workingDirectory).resolvePath(absolutePath)
 	}
 	listing.Location, _ = filepath.EvalSymlinks(absolutePath)
-	return &directoryWalk{Listing: listing, root: d, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageTraits{}}
+	return &directoryWalk{Listing: listing, root: d, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageTraits{}, isCheckedDirectory: map[string]bool{}}
 }
 
 // listSingleFile lists d, which is a regular file, as the only entry of its directory.
@@ -81,7 +85,11 @@ func (d directoryTree) listSingleFile(ctx context.Context, listing *Listing) err
 	directory, name := filepath.Split(string(d))
 	parent := directoryTree(directory + ".")
 	listing.tree = singleFileTree{d, parent}
-	if err := parent.startWalk(listing, func() {}).addEntry(ctx, parent.statEntry(name, isSymbolicLink(string(d))), nil, false); err != nil {
+	walk := parent.startWalk(listing, func() {})
+	if err := walk.checkEnclosingCheckpoints(filepath.Join(listing.Location, name)); err != nil {
+		return err
+	}
+	if err := walk.addEntry(ctx, parent.statEntry(name, isSymbolicLink(string(d))), nil, false); err != nil {
 		return fmt.Errorf("read %s: %w", listing.tree, err)
 	}
 	if len(listing.files) == 0 { // With a base release, nothing else refuses an empty source.
@@ -140,6 +148,8 @@ type directoryWalk struct {
 	root            directoryTree
 	restartTimeout  func()
 	storageByDevice map[uint64]storageTraits
+	// isCheckedDirectory has the directories that checkEnclosingCheckpoints has examined.
+	isCheckedDirectory map[string]bool
 }
 
 // addDirectory lists the directory at relativePath, which is in ancestors.
@@ -237,7 +247,13 @@ func (w *directoryWalk) addSymlink(entry directoryEntry) error {
 	if unfinishedCheckpoint.MatchString(targetPath) && !w.options.AllowsIncomplete {
 		return fmt.Errorf("%w: %q links to %q, which %s", ErrIncomplete, entry.relativePath, targetPath, checkpointDefect)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if targetPath, err = filepath.Abs(targetPath); err != nil {
+		return err
+	}
+	return w.checkEnclosingCheckpoints(targetPath)
 }
 
 // statUncached is os.Stat after a refresh of the mount's attribute cache, which hides the writes of other machines.

@@ -1,7 +1,12 @@
 package chunking
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,7 +23,46 @@ var (
 	uncommittedCheckpoint = regexp.MustCompile(`"commit_timestamp_nsecs"\s*:\s*null`)
 )
 
-const orbaxMetadataName = "_CHECKPOINT_METADATA"
+const (
+	orbaxMetadataName = "_CHECKPOINT_METADATA"
+	// orbaxCommitName marks the commit too, where Orbax renames no directory.
+	orbaxCommitName = "commit_success.txt"
+)
+
+// checkEnclosingCheckpoints refuses absolutePath if a directory above it is an uncommitted Orbax checkpoint, whose metadata no listing has.
+func (w *directoryWalk) checkEnclosingCheckpoints(absolutePath string) error {
+	if w.options.AllowsIncomplete {
+		return nil
+	}
+	for directory := filepath.Dir(absolutePath); !w.isCheckedDirectory[directory] && filepath.IsAbs(directory); directory = filepath.Dir(directory) {
+		w.isCheckedDirectory[directory] = true
+		isUncommitted, err := isUncommittedCheckpoint(directory)
+		if err != nil {
+			return err
+		}
+		if isUncommitted {
+			return fmt.Errorf("%w: %q %s", ErrIncomplete, absolutePath, checkpointDefect)
+		}
+	}
+	return nil
+}
+
+func isUncommittedCheckpoint(directory string) (bool, error) {
+	metadataPath := filepath.Join(directory, orbaxMetadataName)
+	if info, err := os.Stat(metadataPath); errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
+		return false, nil
+	}
+	if _, err := os.Stat(filepath.Join(directory, orbaxCommitName)); err == nil {
+		return false, nil
+	}
+	file, err := os.Open(metadataPath)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	metadata, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	return uncommittedCheckpoint.Match(metadata), err
+}
 
 // findDownloadMetadata returns the path of the metadata that entryPath is, or is below. It returns "" for any other entry.
 func findDownloadMetadata(entryPath string) string {

@@ -2,6 +2,7 @@ package chunking
 
 import (
 	"io"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,5 +68,16 @@ func TestUnfinishedOrbaxCheckpointIsRefused(t *testing.T) {
 			require.ErrorIs(t, scanAndCheck(t, directory+"/"+source), ErrIncomplete, source)
 		}
 		require.NoError(t, scanAndCheck(t, directory+"/100"))
+	}
+}
+
+func TestPartOfAnUncommittedOrbaxCheckpointIsRefused(t *testing.T) {
+	directory := writeTree(t, map[string]string{"1000/params/d/chunk": "x", "1000/_CHECKPOINT_METADATA": `{"commit_timestamp_nsecs": null}`, "model/config": "x"})
+	require.NoError(t, os.Symlink("../1000/params", directory+"/model/params"))
+	for _, expectedError := range []error{ErrIncomplete, nil} {
+		for _, source := range []string{"1000/params", "1000/params/d", "1000/params/d/chunk", "model"} {
+			require.ErrorIs(t, scanAndCheck(t, directory+"/"+source), expectedError, source)
+		}
+		require.NoError(t, os.WriteFile(directory+"/1000/commit_success.txt", nil, 0o600))
 	}
 }

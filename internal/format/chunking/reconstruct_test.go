@@ -24,17 +24,24 @@ func TestReconstructionTriesNoSmallerSizeAfterALargeManifest(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "data"), content, 0o600))
 	listing, err := ListDirectory(t.Context(), directory, ListOptions{})
 	require.NoError(t, err)
-	// The search starts with 4 * MinPieceSize and MinPieceSize.
-	digests := map[int]manifest.Digest{}
-	for _, pieceSize := range []int{2 * MinPieceSize, 8 * MinPieceSize} {
-		expected, err := listing.hashSource(t.Context(), CutOptions{PieceSize: pieceSize}, nil)
-		require.NoError(t, err)
-		digests[pieceSize] = manifest.ComputeDigest(expected.Marshal())
+	// The search starts with these two sizes. It skips 2 * MinPieceSize, and tries each larger size.
+	pieceSizes, isExpected := []int{4 * MinPieceSize, MinPieceSize}, map[manifest.Digest]bool{}
+	for pieceSize := 8 * MinPieceSize; pieceSize <= manifest.MaxPieceSize; pieceSize *= 2 {
+		pieceSizes = append(pieceSizes, pieceSize)
 	}
-	require.NotNil(t, listing.ReconstructManifest(t.Context(), CutOptions{PieceSize: MinPieceSize}, nil, 4*MinPieceSize, func(digest manifest.Digest) bool {
-		require.NotEqual(t, digests[2*MinPieceSize], digest)
-		return digest == digests[8*MinPieceSize]
-	}), "a larger size is still tried")
+	for _, pieceSize := range pieceSizes {
+		for _, algorithm := range []manifest.HashAlgorithm{manifest.BLAKE3, manifest.SHA256} {
+			expected, err := listing.hashSource(t.Context(), CutOptions{PieceSize: pieceSize, HashAlgorithm: algorithm}, nil)
+			require.NoError(t, err)
+			isExpected[manifest.ComputeDigest(expected.Marshal())] = true
+		}
+	}
+	isTried := map[manifest.Digest]bool{}
+	require.Nil(t, listing.ReconstructManifest(t.Context(), CutOptions{PieceSize: MinPieceSize}, nil, 4*MinPieceSize, func(digest manifest.Digest) bool {
+		isTried[digest] = true
+		return false
+	}))
+	require.Equal(t, isExpected, isTried)
 }
 
 // The piece size also selects the tensor boundaries at which a file is cut, so no piece may have that size.

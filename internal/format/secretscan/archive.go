@@ -129,18 +129,17 @@ func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 	_, _ = file.ReadAt(signature, 0) // sourceReader reports errors.
 	if file.Size() <= maxConfigurationSize {
 		a.searchStream(where, file)
-		if archive := openWholeZip(file, signature); archive != nil && len(where) == 1 { // Only its directory has the checksums.
+		if archive := openWholeZip(file, signature); archive != nil && len(where) <= maxChecksumDepth { // Only its directory has the checksums.
 			a.searchZipFile(where, file, archive)
+		} else if hasTarSignature(signature) && len(where) < maxChecksumDepth {
+			a.searchTarFile(where, io.NewSectionReader(file, 0, file.Size()))
 		}
 		return
 	}
 	switch {
 	case !a.checkLocation(where):
 	case hasTarSignature(signature):
-		visitTarMembers(file, func(header *tar.Header, _ io.Reader) {
-			offset, _ := file.Seek(0, io.SeekCurrent) // This cannot fail on a SectionReader.
-			a.searchFile(where.enterMember(header.Name), io.NewSectionReader(file, offset, header.Size))
-		})
+		a.searchTarFile(where, file)
 	case hasZipSignature(signature):
 		if archive := openWholeZip(file, signature); archive != nil {
 			a.searchZipFile(where, file, archive)
@@ -155,6 +154,13 @@ func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 	case hasArchiveSignature(signature), bytes.HasPrefix(signature, []byte(scriptMagic)), isText(signature):
 		a.searchContainer(where, bufio.NewReaderSize(file, chunkSize))
 	}
+}
+
+func (a *archiveSearch) searchTarFile(where location, file *io.SectionReader) {
+	visitTarMembers(file, func(header *tar.Header, _ io.Reader) {
+		offset, _ := file.Seek(0, io.SeekCurrent) // This cannot fail on a SectionReader.
+		a.searchFile(where.enterMember(header.Name), io.NewSectionReader(file, offset, header.Size))
+	})
 }
 
 // visitTarMembers reports whether file ends within a member.

@@ -25,6 +25,8 @@ const (
 	encryptionFlag  = 1
 	// These methods store a stream with its own magic number.
 	methodBzip2, methodZstd, methodXZ = 12, 93, 95
+	// maxChecksumDepth selects the ZIP archives whose deflated members are compared with their checksums: a file, and its uncompressed members.
+	maxChecksumDepth = 2
 )
 
 // tensorMember matches the members in which PyTorch and NumPy store tensors.
@@ -65,7 +67,7 @@ func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, ar
 		case member.Method == zip.Store && !isEncrypted:
 			a.countDecodedBytes(signatureSize) // Members may overlap, and so repeat without bound.
 			a.searchFile(where.enterMember(member.Name), content)
-		case member.Method == zip.Deflate && !isEncrypted && len(where) == 1 && member.CRC32 != 0: // PyTorch can omit the checksum.
+		case member.Method == zip.Deflate && !isEncrypted && len(where) <= maxChecksumDepth && member.CRC32 != 0: // PyTorch can omit the checksum.
 			checksum := crc32.NewIEEE()
 			a.searchStream(where.enterMember(member.Name), io.TeeReader(flate.NewReader(content), checksum))
 			a.hasDamagedMember = a.hasDamagedMember || checksum.Sum32() != member.CRC32

@@ -1,0 +1,29 @@
+package secretscan
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"io"
+	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestZipArchiveInATarArchiveIsComparedWithItsChecksums(t *testing.T) {
+	scanner, _ := createScannedFleet(t)
+	for _, size := range []int{10_000, 100_000} {
+		inner := encodeZip(t, zip.Deflate, "weights.npy", generateRandomBytes(size))
+		for _, expected := range []bool{false, true} {
+			var outer bytes.Buffer
+			writer := tar.NewWriter(&outer)
+			require.NoError(t, writer.AddFS(fstest.MapFS{"weights.npz": {Data: inner}}))
+			require.NoError(t, writer.Close())
+			isDamaged, err := scanner.InspectFile(t.Context(), "model.nemo", io.NewSectionReader(bytes.NewReader(outer.Bytes()), 0, int64(outer.Len())))
+			require.NoError(t, err)
+			require.Equal(t, expected, isDamaged, size)
+			inner[size/2] ^= 1
+		}
+	}
+}
