@@ -10,11 +10,21 @@ import (
 func TestChartRefusesAFlagThatDiscardsTheLabelsOfTheNode(t *testing.T) {
 	requirePrograms(t, "helm")
 	c := newCluster(t)
-	for _, args := range []string{`["--label=pool=blue"]`, `["--label", "pool=blue"]`, `["--config=/tmp/other.toml"]`} {
+	for _, args := range []string{`["--label=pool=blue"]`, `["--label", "pool=blue"]`} {
 		c.runHelm("template", "--set-json=agent.extraArgs="+args).RequireSuccess(t)
 		c.runHelm("template", "--set-json=agent.extraArgs="+args, "--set=agent.labelsFromNode.gpu=nvidia.com/gpu.product").
 			RequireFailure(t, 1, "would discard agent.labelsFromNode")
 	}
+}
+
+func TestChartRefusesAnotherConfigurationFile(t *testing.T) {
+	requirePrograms(t, "helm")
+	c := newCluster(t)
+	for _, role := range []string{"agent", "origin"} {
+		c.runHelm("template", "--set-json="+role+`.extraArgs=["--config", "/tmp/other.toml"]`).RequireFailure(t, 1, "would discard the site and rack")
+	}
+	c.runHelm("template", `--set-json=agent.extraArgs=["--config=/tmp/other.toml"]`, "--set=agent.labelsFromNode.gpu=nvidia.com/gpu.product").
+		RequireFailure(t, 1, "would discard agent.labelsFromNode")
 }
 
 func TestChartHasNoDisruptionBudgetForOneReplica(t *testing.T) {

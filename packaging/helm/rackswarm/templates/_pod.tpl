@@ -48,6 +48,9 @@ securityContext: {{ mergeOverwrite $restricted (.SecurityContext | default dict)
 {{- if and (eq $.Role "agent") $.Values.agent.labelsFromNode (regexMatch "^--(label|config)(=|$)" (toString .)) }}
 {{- fail (printf "agent.extraArgs has %q, which would discard agent.labelsFromNode; label the Nodes, and copy each label with agent.labelsFromNode" .) }}
 {{- end }}
+{{- if and (ne $.Role "tracker") (regexMatch "^--config(=|$)" (toString .)) }}
+{{- fail (printf "%s.extraArgs has %q, which would discard the site and rack of the Node; pass each setting as a flag" $.Role .) }}
+{{- end }}
 - {{ quote . }}
 {{- end }}
 {{- end }}
