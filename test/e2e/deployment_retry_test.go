@@ -115,3 +115,33 @@ func TestDeploymentScriptActsOnNoUnconfirmedHistory(t *testing.T) {
 		echo '{"deployment": {"is_confirmed": false, "is_replaced": false}}'
 	}`), "ran publish")
 }
+
+func TestDeploymentScriptRollsBackOnlyOnceALaterUploadHasEnded(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ beforeRollback, afterRollback, expectedOutcome, expectedRelease string }{
+		"uploading": {"true", "end_upload", "superseded", "v2"},
+		"ended":     {"end_upload", "true", "succeeded", "v1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := startHookedFleet(t, 2)
+			publishEverywhere(t, fleet.Fleet, "v1", 1)
+			fleet.breakHooks("v2", 2)
+			output := runDeploymentScript(t, fmt.Sprintf(`export RACKSWARM_TIMEOUT=60s RACKSWARM_CREDENTIALS=%q RACKSWARM_TRACKER=%q
+			binary=%q; ln -s %q source; set -- source v2 --server agent-1
+			end_upload() { kill $!; wait $! || true; }
+			rackswarm() {
+				[ "$1" = rollback ] || { "$binary" "$@"; return; }
+				"$binary" publish %q --name v3 --upload-rate 1Mbit >&2 &
+				until "$binary" releases --json | jq --exit-status 'any(.releases[]; .action == "upload" and .name == "v3")' >/dev/null; do
+					kill -0 $! || return
+					sleep 0.1
+				done
+				%s; "$binary" "$@" || true; %s
+			}`, fleet.OperatorCredentials, fleet.Trackers[0].Address, GetBinaryPath(t), WriteRelease(t, 2, smallSize),
+				WriteRelease(t, 3, 32<<20), test.beforeRollback, test.afterRollback))
+			require.Contains(t, output, "rollback v1: "+test.expectedOutcome)
+			require.Regexp(t, `"active_release": ?"`+test.expectedRelease+`"`, fleet.MustRun("releases", "--json").Stdout, output)
+		})
+	}
+}

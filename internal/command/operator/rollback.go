@@ -17,11 +17,11 @@ const maxAskedServerCount = 4
 // RollBack makes the earlier release called name active again, and supersedes every
 // running publication. It needs no origin, but some node that holds the release.
 func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) (*Rollout, error) {
-	return o.rollBackIfNeeded(ctx, name, skipsRehash, func(record.Channel) (bool, error) { return true, nil })
+	return o.rollBackIfNeeded(ctx, name, skipsRehash, func(*channelEdit) (bool, error) { return true, nil })
 }
 
 // rollBackIfNeeded is RollBack, but only confirms a state of the channel for which checkNeeded returns false.
-func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehash bool, checkNeeded func(record.Channel) (bool, error)) (_ *Rollout, err error) {
+func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehash bool, checkNeeded func(*channelEdit) (bool, error)) (_ *Rollout, err error) {
 	leases := holderLeases{}
 	defer func() {
 		if !errors.Is(err, ErrOutcomeUnknown) { // Otherwise the record may still take effect.
@@ -36,7 +36,7 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	heldPositions := map[string]map[string]record.Position{} // by variant, once a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
 	committed, err := o.changeRollout(ctx, func(channel *channelEdit) error {
-		if isNeeded, err := checkNeeded(channel.Channel); !isNeeded {
+		if isNeeded, err := checkNeeded(channel); !isNeeded {
 			channel.next.Action = record.ActionConfirm
 			return err
 		}

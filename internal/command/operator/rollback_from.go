@@ -5,15 +5,14 @@ import (
 	"fmt"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/record"
 )
 
 // RollBackFrom is RollBack to targetName, unless a release has followed the one called fromName.
 // isChanged is false if the channel was already rolled back to targetName.
 func (o *Operator) RollBackFrom(ctx context.Context, fromName, targetName string, skipsRehash bool) (rollout *Rollout, isChanged bool, err error) {
 	isLapsed := o.newLapseCheck(ctx)
-	rollout, err = o.rollBackIfNeeded(ctx, targetName, skipsRehash, func(current record.Channel) (isNeeded bool, err error) {
-		isChanged, err = (&channelEdit{Channel: current, isLapsed: isLapsed}).checkNewestRelease(fromName, targetName)
+	rollout, err = o.rollBackIfNeeded(ctx, targetName, skipsRehash, func(current *channelEdit) (isNeeded bool, err error) {
+		isChanged, err = (&channelEdit{Channel: current.Channel, next: current.next, isLapsed: isLapsed}).checkNewestRelease(fromName, targetName)
 		return isChanged, err
 	})
 	return rollout, isChanged, err
@@ -26,6 +25,10 @@ func (c *channelEdit) checkNewestRelease(fromName, targetName string) (isNeeded 
 			return false, nil
 		}
 		return false, fmt.Errorf("release %q is not rolled back: it was %w by %s", fromName, ErrSuperseded, describeTarget(c.Channel))
+	}
+	// fromName may have been staged again after a later release.
+	if c.Active != nil && c.Active.Name != targetName && c.next.IsPublishedAfter(c.next.ActionChannel, c.Active.Name, fromName) {
+		return false, fmt.Errorf("release %q is not rolled back: it was %w by the active release %q", fromName, ErrSuperseded, c.Active.Name)
 	}
 	for _, publication := range c.Publications {
 		if publication.ReleaseName != fromName && c.isLive(publication) {

@@ -17,7 +17,8 @@ func (o *Operator) RollBackToPrevious(ctx context.Context, skipsRehash bool) (ro
 	if err != nil {
 		return nil, false, err
 	}
-	rollout, err = o.rollBackIfNeeded(ctx, target.Name, skipsRehash, func(current record.Channel) (isNeeded bool, err error) {
+	rollout, err = o.rollBackIfNeeded(ctx, target.Name, skipsRehash, func(channel *channelEdit) (isNeeded bool, err error) {
+		current := channel.Channel
 		isChanged, err = checkPreviousTarget(observed, current, target.Name)
 		return isChanged, err
 	})
