@@ -124,7 +124,7 @@ func (b *blob) resolveTarget(ctx context.Context) (*url.URL, error) {
 // sendGet is httpClient.sendGet with the limit of headerTimer.
 func (b *blob) sendGet(ctx context.Context, target *url.URL, byteRange string) (response *http.Response, err error) {
 	err = b.headerTimer.sendRequest(ctx, target.Host, func(ctx context.Context) (err error) {
-		response, err = b.client.sendGet(ctx, target, byteRange)
+		response, err = b.client.sendGet(ctx, target, byteRange) //nolint:bodyclose // the caller closes it
 		return err
 	})
 	return response, err
