@@ -1,13 +1,15 @@
-# Old agents behind a partition exceeded the limit of their rack
+# Old agents behind a partition exceed the limit of their rack
 
 **Found by.** A model, as an independent tester.
 
 **How it showed.** Three old agents of five were cut off, and two hooks ran at a limit of one.
 
-**Cause.** The controller granted a slot without them, and they need only half of their rack.
+**Cause.** The controller grants a slot without them, and they need only half of their rack.
 
-**Fix.** An unreachable old agent that has yet to activate the release holds a slot, except against a rollback to a good release.
+**Fix.** None. Run `pause` before the upgrade.
 
-**Cost.** A rack with a dead old agent may wait for `cordon` or `remove-node`. Trackers that have restarted since its last report do not know that it is old.
+**Rejected.** By test: letting an unreachable old agent hold a slot. That kept the limit, but dead old agents then blocked their racks, and `TestActivationWithDeadAndCordonedServersOutlastsTheUpgrade` and `TestTrackerGroupIsUpgradedWhileMostServersAreDown` failed. Untried: the same only for agents whose address does not refuse connections, and that are at least half of their rack.
 
-**Tests.** `TestUnreachableOldAgentOccupiesASlotUntilItIsCordoned`.
+**Cost.** None.
+
+**Tests.** `TestUnreachableOldAgentOccupiesASlot` is the expected failure.

@@ -23,14 +23,6 @@ func (p *pass) awaitsUngrantedClaims(server *Server) bool {
 	})
 }
 
-// mayClaimSlotUnseen reports whether server predates the controller, and may activate the release of rollout
-// behind a partition. It needs only half of its rack for that. A rollback does not wait for it.
-func (p *pass) mayClaimSlotUnseen(rollout *Rollout, server *Server) bool {
-	report := server.Report
-	isPending := report.RunningPosition.Compare(rollout.Position) < 0 && report.FailedPosition.Compare(rollout.Position) < 0
-	return report.PredatesController && !server.IsReachable && !server.HasDeparted && isPending && !p.isTrusted(rollout) && findPlan(p.channel, rollout.Position) == nil
-}
-
 // applyUngrantedActivation returns entry with the unfinished activation of an agent that predates the controller.
 func (p *pass) applyUngrantedActivation(rollout *Rollout, server *Server, entry Entry) Entry {
 	report := server.Report
