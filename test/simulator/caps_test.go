@@ -20,10 +20,15 @@ const (
 // requireRateAtCap checks the mean rate of capped over the next capPeriod.
 func (f testFleet) requireRateAtCap(capped *link) {
 	f.t.Helper()
+	require.InEpsilon(f.t, 1, f.measureCapMultiple(capped), 0.1)
+}
+
+// measureCapMultiple returns the rate of capped during the next capPeriod, as a multiple of its cap.
+func (f testFleet) measureCapMultiple(capped *link) float64 {
 	f.resetClock()
 	f.advance(capPeriod)
 	bitsPerSecond := 8 * wireOverhead * float64(f.countBytes(capped)) / capPeriod.Seconds()
-	require.InEpsilon(f.t, capShare*float64(f.Topology.UplinkRate), bitsPerSecond, 0.1)
+	return bitsPerSecond / (capShare * float64(f.Topology.UplinkRate))
 }
 
 func TestSiteLinkCapCoversTransit(t *testing.T) {
@@ -204,4 +209,28 @@ func TestSiteThatItsOnlySourceDoesNotKnowDownloadsUnderACap(t *testing.T) {
 	server := f.serversByName["s2-r1-01"]
 	f.findScheduler("s2")
 	knownissue.ExpectFailure(t, "the new site receives nothing", server.computeShare(f.newest.files) == 0)
+}
+
+func TestCapCoversServersThatRestartBehindAPartition(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 3", "topology.servers_per_rack = 4", `fleet.offline = ["s1-r2-*"]`, `release.size = "100MiB"`)
+	f.completeFirstRollout()
+	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--rack-uplink"}, Share: capShare})
+	f.runStep(scenario.Step{Action: "start"})
+	f.advance(2 * time.Second)
+	// Half of s1-r2 exits, and restarts on the side of the partition without the scheduler.
+	separatedRack := "s1-r3-*"
+	if scenario.MatchName([]string{separatedRack}, f.findScheduler("s1")) {
+		separatedRack = "s1-r1-*"
+	}
+	isSeparated := func(end *server) bool { return scenario.MatchName([]string{separatedRack, "s1-r2-0[34]"}, end.Name) }
+	require.False(t, isSeparated(f.serversByName[f.findScheduler("s1")]))
+	f.serversByName["s1-r2-03"].kill()
+	f.serversByName["s1-r2-04"].kill()
+	f.advance(time.Second)
+	f.isDropped = func(c *connection, _ int) bool { return isSeparated(c.ends[0]) != isSeparated(c.ends[1]) }
+	f.runStep(scenario.Step{Action: "start"})
+	f.advance(2 * capPeriod)
+	capMultiple := f.measureCapMultiple(f.links["s1-r2"].in)
+	expectMissedTarget(t, "times the cap", capMultiple, 1.1, 1.7)
 }

@@ -29,7 +29,7 @@ type activateCommand struct {
 
 // rehashFlags are embedded by the commands that select a release.
 type rehashFlags struct {
-	SkipRehash bool `help:"Let servers trust their last verification of the bytes that they already hold, instead of reading them again."`
+	SkipRehash bool `help:"Let servers trust a verification of the bytes that they already hold from the last 24 hours and since the mount, instead of reading them again."`
 }
 
 // Validate is called by kong after it has applied the flags.

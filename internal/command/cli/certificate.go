@@ -57,7 +57,7 @@ type certificateIssueCommand struct {
 	Operator  bool        `env:"-" help:"Issue operator credentials, which can publish but cannot issue certificates." xor:"role"`
 	Publisher bool        `env:"-" help:"Issue publisher credentials, which can change only the releases of --channel." xor:"role"`
 	Channel   channelName `env:"-" help:"Channel of --publisher." placeholder:"NAME" scoped:"" single:""`
-	Viewer    bool        `env:"-" help:"Issue viewer credentials, which can only run status, releases, report and events." xor:"role"`
+	Viewer    bool        `env:"-" help:"Issue viewer credentials, which can only run status, releases, report and events, and list the trackers." xor:"role"`
 
 	Downloader bool `env:"-" help:"Issue downloader credentials, which can run pull and the commands of a viewer." xor:"role"`
 }

@@ -27,12 +27,12 @@ type rootCommand struct {
 	Limit         limitCommand         `cmd:"" group:"Releases:" help:"Show or change the bandwidth caps of the fleet."`
 	Pause         pauseCommand         `cmd:"" group:"Releases:" help:"Pause downloads and activations, except rollbacks and repairs."`
 	Resume        resumeCommand        `cmd:"" group:"Releases:" help:"Resume the transfers of the fleet."`
-	RemoveChannel removeChannelCommand `cmd:"" group:"Releases:" help:"Remove a channel that no server subscribes to, with its releases."`
+	RemoveChannel removeChannelCommand `cmd:"" group:"Releases:" help:"Remove a channel that no server subscribes to by name, with its releases."`
 
 	// Commands for broken servers.
 	Cordon     cordonCommand     `cmd:"" group:"Servers:" help:"Keep servers from newer releases, and leave them out of halts and --wait."`
 	Uncordon   uncordonCommand   `cmd:"" group:"Servers:" help:"Let cordoned servers activate releases again."`
-	RetryHook  retryHookCommand  `cmd:"" group:"Servers:" help:"Run a failed activation hook again."`
+	RetryHook  retryHookCommand  `cmd:"" group:"Servers:" help:"Activate again on failed, crashed or unhealthy servers."`
 	RemoveNode removeNodeCommand `cmd:"" group:"Servers:" help:"Remove a node that no longer reports from the fleet."`
 
 	// Commands that inspect the fleet.

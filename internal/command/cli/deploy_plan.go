@@ -15,7 +15,7 @@ import (
 // planFlags describe a record.Plan.
 type planFlags struct {
 	Step        []planStep   `help:"Servers of the next step: server=NAME, rack=SITE/RACK, site=SITE, label=KEY=VALUE, percent=N or all. A plus sign intersects selectors, and a comma unites them. Repeatable. A last step has every server." placeholder:"SELECTOR" nonempty:"" scoped:"" sep:"none"`
-	Bake        duration     `default:"1m" help:"Time for which the servers of each step, the last included, must be healthy." placeholder:"DURATION"`
+	Bake        duration     `default:"1m" help:"Time for which the servers of each step, the last included, must be healthy. Up to half of those that a step adds may be down." placeholder:"DURATION"`
 	OnFailure   string       `default:"halt" enum:"halt,rollback" help:"What follows a failure: halt, or rollback to the newest release that is known to be good." placeholder:"POLICY"`
 	MaxFailures failureLimit `help:"Continue although this many servers, or this share such as 1%, have failed. Default: 0." placeholder:"N"`
 }

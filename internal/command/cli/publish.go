@@ -42,7 +42,7 @@ type publicationFlags struct {
 	Name       releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:"" single:""`
 	Base       releaseName `help:"Take the files that the directory lacks from this release." placeholder:"NAME" single:""`
 	Delete     []string    `help:"Leave out this file or directory of the base release. Repeatable." placeholder:"PATH" sep:"none"`
-	Copies     *int        `help:"Return only once this many machines hold the release. It never delays activation. Default: 2, or 1 while the fleet knows no second node." placeholder:"N"`
+	Copies     *int        `help:"Return only once this many machines hold the release. It never delays activation. Default: 2, or 1 with a warning while the fleet knows no second machine." placeholder:"N"`
 	DryRun     bool        `help:"Change nothing, and print what would be sent, the expected time and the nodes that lack space."`
 	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the releases that the fleet holds." placeholder:"SIZE"`
 	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`

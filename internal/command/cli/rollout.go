@@ -24,7 +24,7 @@ type channelCommandFlags struct {
 type rolloutFlags struct {
 	channelCommandFlags
 
-	Wait           bool                      `help:"Return only once every known server has completed the rollout."`
+	Wait           bool                      `help:"Return only once every known server has completed the rollout, except cordoned ones and a minority of unreachable ephemeral ones."`
 	MaxUnavailable operator.UnavailableLimit `help:"With --wait, succeed although this many servers, or this share such as 1%, are unreachable or failed before clear-halt. Default: 0." placeholder:"N"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func withHost(host string) fleetstatustest.Option {
@@ -104,4 +105,15 @@ func TestCopiesOnOneMachineAreReportedAsSuch(t *testing.T) {
 		require.True(t, isDone)
 		require.Equal(t, expected, wait.isOnOneMachine, hosts)
 	}
+}
+
+func TestDefaultCopiesWaitNeedsASecondMachine(t *testing.T) {
+	release := fleetstatustest.NewRelease("v1", 1)
+	sealed, host := fleetstatustest.WithSealed(release), withHost("10.0.0.1")
+	wait := newCopiesWait(release, 0)
+	isDone, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: release},
+		fleetstatustest.NewOrigin("origin", host, sealed), fleetstatustest.NewServer("a", host, sealed)))
+	require.NoError(t, err)
+	require.Len(t, wait.holders, 1)
+	knownissue.ExpectFailure(t, "without --copies, publish succeeds although one machine holds the release", isDone)
 }

@@ -34,3 +34,15 @@ func TestSparseModelWhoseLastTensorIsZeroIsAccepted(t *testing.T) {
 	require.NoError(t, os.Truncate(directory+"/model.safetensors", int64(len(content))))
 	knownissue.ExpectFailure(t, "a complete sparse model cannot be told from an unfinished one", errors.Is(scanAndCheck(t, directory), ErrIncomplete))
 }
+
+func TestCompleteModelInADirectoryIsAcceptedBesideAStaleShardIndex(t *testing.T) {
+	shard := layouttest.EncodeSafetensors("", []layouttest.Tensor{{Name: "weight", Data: []byte("data")}})
+	files := map[string][]byte{"model-00001-of-00002.safetensors": shard, "model-00002-of-00002.safetensors": shard}
+	require.NoError(t, scanAndCheck(t, writeTree(t, files)))
+	files["model.safetensors.index.json"] = []byte(`{"weight_map": {"a": "model-00001-of-00005.safetensors"}}`)
+	err := scanAndCheck(t, writeTree(t, files))
+	if err != nil {
+		require.ErrorContains(t, err, "if it is stale")
+	}
+	knownissue.ExpectFailure(t, "a stale shard index in a directory cannot be told from one whose shards are still arriving", err != nil)
+}

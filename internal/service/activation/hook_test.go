@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"rackswarm/test/knownissue"
 )
 
 // newHookInput returns an input whose release path, $2, is a new directory.
@@ -58,6 +60,21 @@ func TestCancelledHookLeavesNoProcess(t *testing.T) {
 			require.Eventually(t, func() bool { return !isLocked(t, filepath.Join(input.releasePath, "lock")) }, time.Minute, 10*time.Millisecond)
 		})
 	}
+}
+
+func TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment(t *testing.T) {
+	input := newHookInput(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The orphan holds the lock until the test's directory is removed.
+	hook := Hook{Timeout: time.Minute, Command: `cd "$2"; (setsid env -i flock lock sh -c 'touch started; while test -e started; do sleep 0.1; done' &); touch orphaned; sleep 600`}
+	result := make(chan error)
+	go func() { result <- hook.load(ctx, input) }()
+	waitForFile(t, filepath.Join(input.releasePath, "started"))
+	waitForFile(t, filepath.Join(input.releasePath, "orphaned"))
+	cancel()
+	require.Error(t, <-result)
+	knownissue.ExpectFailure(t, "a process that has left its hook's session, environment and ancestry outlives the cancellation", isLocked(t, filepath.Join(input.releasePath, "lock")))
 }
 
 func TestHookMaySignalItsOwnProcessGroup(t *testing.T) {

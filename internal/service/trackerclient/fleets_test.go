@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/e2e"
+	"rackswarm/test/knownissue"
 )
 
 func TestNodeThatListsTwoFleetsCarriesNoPeersOfTheOneWithoutARecord(t *testing.T) {
@@ -33,12 +34,13 @@ func TestNodeThatListsTwoFleetsCarriesNoPeersOfTheOneWithoutARecord(t *testing.T
 	require.Equal(t, []string{staging}, node.ListFleetTrackerAddresses())
 }
 
-func TestReadNamesASilentTrackerOutsideTheGroup(t *testing.T) {
-	t.Parallel()
+// newClientWithSilentOutsider lists the sole member of a group, an address that never answers, and one that refuses connections.
+func newClientWithSilentOutsider(t *testing.T) (client *Client, silentAddress string) {
+	t.Helper()
 	f, member, refusing := newFixture(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)
 	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer silent.Close()
+	t.Cleanup(func() { silent.Close() })
 	f.startTracker(member)
 	first, err := record.Sign(f.Operator, record.State{Position: record.Position{Sequence: 1}, Trackers: record.TrackerGroup{ID: 1, Addresses: []string{member}}})
 	require.NoError(t, err)
@@ -48,9 +50,24 @@ func TestReadNamesASilentTrackerOutsideTheGroup(t *testing.T) {
 		head, err := f.newClient(member).GetHead(t.Context())
 		return err == nil && head.HasGroup()
 	})
+	return f.newClient(member, silent.Addr().String(), refusing), silent.Addr().String()
+}
 
-	snapshot, err := f.newClient(member, silent.Addr().String(), refusing).GetSnapshot(t.Context())
+func TestReadFailsBesideASilentTrackerOutsideTheGroup(t *testing.T) {
+	t.Parallel()
+	client, silentAddress := newClientWithSilentOutsider(t)
+	_, err := client.GetSnapshot(t.Context())
+	if err != nil {
+		require.ErrorContains(t, err, silentAddress)
+	}
+	knownissue.ExpectFailure(t, "a read succeeds although a silent tracker may belong to another fleet", err == nil)
+}
+
+func TestReadNamesASilentTrackerOutsideTheGroup(t *testing.T) {
+	t.Parallel()
+	client, silentAddress := newClientWithSilentOutsider(t)
+	snapshot, err := client.GetSnapshot(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []string{silent.Addr().String()}, snapshot.SilentOutsiders)
+	require.Equal(t, []string{silentAddress}, snapshot.SilentOutsiders)
 	require.Contains(t, fmt.Sprint(snapshot.ListWarnings(time.Now())), "may belong to another fleet")
 }
