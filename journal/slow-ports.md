@@ -38,7 +38,7 @@ The faults hit the busiest relays, so each change of the code also changes which
 The last seven rows were taken after the changes to long links. **Beside those, port limits alone show no clear gain.** Before them, commit `48c1f176` as a whole took the other sites of 305 and 815 from 1.46 and 1.31 to 1.14 and 1.10.
 The notice of a suspected source was never disabled alone, and may carry that gain. Removing the last two rules together took `small/407` to 1.62 at a scale of 32, where its test allows 1.3, so both stay.
 
-[The manual](../docs/simulator.md#unseen-small-networks) has ten new seeds: four met the target before, and seven do now. Of the seven traced seeds, 305, 713 and 815 do.
+[The manual](../docs/simulator.md#results) has ten new seeds: four met the target before, and seven do now. Of the seven traced seeds, 305, 713 and 815 do.
 
 ## What failed
 

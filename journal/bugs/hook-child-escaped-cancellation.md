@@ -11,3 +11,5 @@
 **Cost and limits.** A cancellation reads `/proc` once more. A process that has also lost its parent before then, as after a double fork, is still missed; only a cgroup would find it.
 
 **Tests.** `TestCancelledHookLeavesNoProcess`.
+
+**Expected failure.** `TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment`.

@@ -13,3 +13,5 @@
 **Cost and limits.** A new server at that moment suspends its rack or the plan until `clear-halt`. No evidence remains in a channel's first release, or if a restored tracker knows the rollout but not its failure.
 
 **Tests.** `TestHaltOutlastsTheDisksOfTheTrackersAndTheFailedServers`, `TestEmptiedServersOfAFinishedRolloutNeedNoCommand`.
+
+**Expected failure.** `TestHaltOfAFirstReleaseOutlastsLostDisks` and `TestHaltOutlastsRestoredTrackersAndEmptiedServers` show both limits in the simulation. The second has a backup from an earlier step of a plan. With one from the start of a `publish` to one rack, the halt stood.

@@ -14,3 +14,5 @@ If such a server restarts behind a partition, its share is used twice.
 **Rejected.** Giving the whole cap to a majority would stop the other side.
 
 **Tests.** `TestCapsCoverBothSchedulersOfAPartitionedRack`, `TestRackUsesItsWholeCapAfterServersExit`. In the trace `isolated_leader`, one of two servers now gets half of the cap.
+
+**Expected failure.** `TestCapCoversServersThatRestartBehindAPartition`: 1.49 times the cap, if two of four servers restart (simulated).

@@ -11,3 +11,5 @@
 **Cost and limits.** The read still succeeds: a silent tracker may be a former member whose host is gone, and no wait tells the two apart.
 
 **Tests.** `TestReadNamesASilentTrackerOutsideTheGroup`.
+
+**Expected failure.** `TestReadFailsBesideASilentTrackerOutsideTheGroup`.

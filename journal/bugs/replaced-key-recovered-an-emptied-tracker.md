@@ -11,3 +11,5 @@
 **Cost and limits.** Operators must fetch `authority.key` for such a recovery, and the group then refuses changes until half of the servers have its record. Nodes do not check the approval, so another program with node credentials can still pass them a record of the replaced key.
 
 **Tests.** `TestEmptiedMemberCommitsNoRecoveryWithoutTheAuthority`, `TestRecoveryOfAnEmptiedMemberNeedsTheAuthority`, `TestReplacedTrackerNamesADeadOriginAndWaitsForARecovery`.
+
+**Expected failure.** `TestLedgerRefusesARecoveryWithoutTheAuthorityApproval` shows that a node's ledger accepts such a record. No program that relays one was written.

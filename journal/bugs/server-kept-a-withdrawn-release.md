@@ -11,3 +11,5 @@
 **Cost.** One more reload, and one release in the record. After a repeated release, a server that has missed eight rollouts still keeps its own.
 
 **Tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestMissedRollbackPrecedesTheDownloadOfTheNextRelease`, `TestBackupWithAVariantBelongsToTheFleetThatBindsItsName`.
+
+**Expected failure.** `TestReplacedRollbackOutlastsTheRepetitionOfAnotherRelease` shows that the record then drops the rollback.

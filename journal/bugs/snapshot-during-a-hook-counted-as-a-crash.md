@@ -11,3 +11,5 @@
 **Cost.** After a crash in a hook, the revert waits for the trackers' leader. If the trackers have lost their disks, a snapshot still counts as a crash.
 
 **Tests.** `TestSnapshotDuringAHookIsNoCrash`.
+
+**Expected failure.** `TestSnapshotDuringAHookIsNoCrashAfterTheTrackersAreEmptied`.

@@ -13,3 +13,5 @@
 **Cost.** A loader that follows the index fails on the release, as it does on the repository.
 
 **Tests.** `TestStaleShardIndexIsAcceptedOnlyInAnImmutableRevision`.
+
+**Expected failure.** `TestCompleteModelInADirectoryIsAcceptedBesideAStaleShardIndex`.

@@ -8,6 +8,8 @@
 
 **Fix.** An explicit value counts hosts strictly. The default warns if there is only one. `copy_count` counts hosts.
 
-**Cost and limits.** A host is known by its advertised address, so one machine with two addresses still counts twice, as does each node on loopback.
+**Cost and limits.** Each node on loopback counts as a host. One with two addresses [counts once](machine-with-two-addresses-counted-twice.md).
 
 **Tests.** `TestCopiesWaitCountsConfirmedHoldersOnDistinctHosts`, case `explicit on one host`.
+
+**Expected failure.** `TestDefaultCopiesWaitNeedsASecondMachine`. The default still exits with 0 on one machine, since trials need that, and says to keep the source.

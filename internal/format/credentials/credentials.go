@@ -41,7 +41,7 @@ const fleetIDSizeBytes = 16
 var ErrNotOperator = errors.New("operator credentials are required; viewer and node credentials cannot sign or publish")
 
 // ErrViewer means that viewer credentials were used for anything but a read-only call to a tracker.
-var ErrViewer = errors.New("viewer credentials can only run status, releases and report, and downloader credentials also pull")
+var ErrViewer = errors.New("viewer credentials can only run status, releases, report and events, and list the trackers; downloader credentials can also pull")
 
 // ErrPublisher means that publisher credentials were used for anything but the releases of their channel.
 var ErrPublisher = errors.New("publisher credentials can only publish, deploy, activate and roll back in their channel, and read the status")
