@@ -11,3 +11,5 @@
 **Cost and limits.** Such a member of up to 64 KiB is searched again. Deeper archives, and those within a compressed stream, are not compared.
 
 **Test.** `TestZipArchiveInATarArchiveIsComparedWithItsChecksums`.
+
+**Expected failure.** `TestZipArchiveInACompressedStreamIsComparedWithItsChecksums`.

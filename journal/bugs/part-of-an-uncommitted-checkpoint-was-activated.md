@@ -11,3 +11,5 @@
 **Cost and limits.** One `stat` for each such directory. Objects above the prefix of a bucket are not read.
 
 **Test.** `TestPartOfAnUncommittedOrbaxCheckpointIsRefused`.
+
+**Expected failure.** `TestPrefixWithinAnUncommittedOrbaxCheckpointIsRefused`.

@@ -11,3 +11,5 @@
 **Cost and limits.** With those schemes, such text is a valid URL without user information, and is still quoted.
 
 **Test.** `TestSecretThatStartsLikeAPortIsRedacted`.
+
+**Expected failure.** `TestPasswordThatStartsLikeAPortIsRedactedInAnHTTPSURL`.

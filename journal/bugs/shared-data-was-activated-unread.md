@@ -8,6 +8,14 @@
 
 **Fix.** The default `--sharing-threshold` is 0.
 
-**Cost.** One read of the release on each server for each fix and rollback. For 1.2 GB on a busy machine, a rollback took 2.4 to 2.7 s instead of 0.16 to 0.18 s, which includes the new reread before its commit (measured; [method](../../docs/benchmarks.md#small-changes)).
+**Cost.** One read of the release on each server for each fix and rollback. Seconds for 4 GB on an idle machine, as medians of three alternating runs (measured; [method](../../docs/benchmarks.md#small-changes)):
+
+| Command | Fifth version | Now |
+|---|---|---|
+| `activate` | 1.70 | 1.62 |
+| A fix | 3.05 | 4.4 |
+| `rollback`, now with a holder's reread before its commit | 0.12 | 3.35 |
+| A fix with `--skip-rehash`, which now copies | 0.38 | 5.4 |
+| `rollback --skip-rehash` | 0.37 | 0.11 |
 
 **Tests.** `TestAgentSharesNoDataByDefault`

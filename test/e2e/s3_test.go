@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
 )
 
 // startObjectStore serves each subdirectory of directory as a bucket, or skips the test. It
@@ -81,6 +83,18 @@ func TestPublishFromObjectStore(t *testing.T) {
 	runPublish("s3://models/leak", "--name", "v3").RequireFailure(t, 1, `".env"`, "--allow-secret")
 	environment = append(environment, "AWS_SECRET_ACCESS_KEY=wrong")
 	runPublish("s3://models/fix", "--name", "v3").RequireFailure(t, 1, "SignatureDoesNotMatch")
+}
+
+func TestPrefixWithinAnUncommittedOrbaxCheckpointIsRefused(t *testing.T) {
+	t.Parallel()
+	directory := WriteFiles(t, map[string][]byte{"models/1000/params/chunk": []byte("x"), "models/1000/_CHECKPOINT_METADATA": []byte(`{"commit_timestamp_nsecs": null}`)})
+	environment, fleet := startObjectStore(t, directory), StartFleet(t, 1)
+	startPublishWith(t, fleet, environment, "s3://models/1000", "--name", "v1").Wait().RequireFailure(t, 1, "--allow-incomplete")
+	result := startPublishWith(t, fleet, environment, "s3://models/1000/params", "--name", "v2").Wait()
+	if result.ExitCode != 0 {
+		result.RequireFailure(t, 1, "--allow-incomplete")
+	}
+	knownissue.ExpectFailure(t, "publish reads no checkpoint metadata above the prefix of a bucket", result.ExitCode == 0)
 }
 
 func TestObjectReplacedDuringPublishIsRefused(t *testing.T) {

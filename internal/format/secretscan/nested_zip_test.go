@@ -4,11 +4,14 @@ import (
 	"archive/tar"
 	"archive/zip"
 	"bytes"
+	"compress/gzip"
 	"io"
 	"testing"
 	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
 )
 
 func TestZipArchiveInATarArchiveIsComparedWithItsChecksums(t *testing.T) {
@@ -26,4 +29,19 @@ func TestZipArchiveInATarArchiveIsComparedWithItsChecksums(t *testing.T) {
 			inner[size/2] ^= 1
 		}
 	}
+}
+
+func TestZipArchiveInACompressedStreamIsComparedWithItsChecksums(t *testing.T) {
+	scanner, _ := createScannedFleet(t)
+	inner := encodeZip(t, zip.Deflate, "weights.npy", generateRandomBytes(100_000))
+	inner[len(inner)/2] ^= 1
+	var outer bytes.Buffer
+	compressor := gzip.NewWriter(&outer)
+	writer := tar.NewWriter(compressor)
+	require.NoError(t, writer.AddFS(fstest.MapFS{"weights.npz": {Data: inner}}))
+	require.NoError(t, writer.Close())
+	require.NoError(t, compressor.Close())
+	isDamaged, err := scanner.InspectFile(t.Context(), "model.tar.gz", io.NewSectionReader(bytes.NewReader(outer.Bytes()), 0, int64(outer.Len())))
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "a damaged ZIP member within a compressed tar archive is accepted", !isDamaged)
 }

@@ -1,9 +1,12 @@
 package remotesource
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
 )
 
 func TestSecretThatStartsLikeAPortIsRedacted(t *testing.T) {
@@ -14,4 +17,9 @@ func TestSecretThatStartsLikeAPortIsRedacted(t *testing.T) {
 	} {
 		require.Equal(t, expected, RedactArgument(argument))
 	}
+}
+
+func TestPasswordThatStartsLikeAPortIsRedactedInAnHTTPSURL(t *testing.T) {
+	actual := RedactArgument("https://user:12/SECRET@host/model.bin")
+	knownissue.ExpectFailure(t, "an unescaped password of digits, a slash and more is printed as a port and a path", strings.Contains(actual, "SECRET"))
 }
