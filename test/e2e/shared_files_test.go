@@ -26,6 +26,7 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 	writeFix := func(config string) string { return WriteFiles(t, map[string][]byte{"config.json": []byte(config)}) }
 	fleet.MustRun("publish", writeRelease("1"), "--name", "v1", "--wait")
 	countBytes := func(process *Process) int { return readIOCounter(process, "rchar") + readIOCounter(process, "wchar") }
+	countWrittenBytes := func() int { return readIOCounter(agent.Process, "wchar") + readIOCounter(origin.Process, "wchar") }
 	// The read counts are in whole releases. A node counts for --copies only after its reread.
 	for _, step := range []struct {
 		command                         []string
@@ -41,6 +42,7 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 		{[]string{"rollback", "v3"}, "3", 1, 2}, // Holders also reread it before the commit.
 	} {
 		agentBytes, originBytes, originReadBytes := countBytes(agent.Process), countBytes(origin.Process), readIOCounter(origin.Process, "rchar")
+		writtenBytes := countWrittenBytes()
 		fleet.MustRun(append(step.command, "--wait")...)
 		agent.RequireActive(writeRelease(step.expectedConfig))
 		WaitUntil(t, "the origin has reread the release", func() bool {
@@ -48,6 +50,7 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 		})
 		require.Less(t, countBytes(agent.Process)-agentBytes, step.agentReadCount*modelBytes+modelBytes/8, step.command)
 		require.Less(t, countBytes(origin.Process)-originBytes, step.originReadCount*modelBytes+modelBytes/2, step.command)
+		require.Less(t, countWrittenBytes()-writtenBytes, modelBytes/8, step.command)
 	}
 }
 

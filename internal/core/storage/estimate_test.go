@@ -117,7 +117,7 @@ func TestCopyInPlaceOfALinkKeepsTheReserve(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	disk := newSmallDisk(t, 2.6)
+	disk := newSmallDiskWithThreshold(t, 2.6, unreachedThreshold)
 	disk.options.intercept = func(op operation, _ string, execute func() error) error {
 		if op == operationLink {
 			return syscall.EPERM

@@ -53,7 +53,7 @@ func TestEvictedReleaseHandsOverTheFilesThatWereAboutToBeLinked(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	disk := newSmallDisk(t, 2.5)
+	disk := newSmallDiskWithThreshold(t, 2.5, unreachedThreshold)
 	files := disk.evictable.fixture.content
 	fix := newFixture(content{"a.bin": replacePiece(files["a.bin"], 3), "b.bin": files["b.bin"]})
 	disk.setEntries(retention.Entry{ID: fix.digest, Class: retention.ClassPinned, AllowsHardLinks: true})
@@ -64,7 +64,7 @@ func TestEvictionGainsNothingFromAFileThatIsAboutToBeLinked(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	disk := newSmallDisk(t, 2.2)
+	disk := newSmallDiskWithThreshold(t, 2.2, unreachedThreshold)
 	fix := newFixture(content{"a.bin": disk.evictable.fixture.content["a.bin"], "c.bin": generateBytes(9, modelSize*8/10)})
 	disk.setEntries(retention.Entry{ID: fix.digest, Class: retention.ClassPinned, AllowsHardLinks: true})
 	_, err := disk.OpenRelease(t.Context(), fix.digest, fix.manifest, nil)

@@ -207,9 +207,14 @@ type smallDisk struct {
 
 func newSmallDisk(t *testing.T, releaseCount float64) *smallDisk {
 	t.Helper()
+	return newSmallDiskWithThreshold(t, releaseCount, 0)
+}
+
+func newSmallDiskWithThreshold(t *testing.T, releaseCount float64, threshold retention.SharingThreshold) *smallDisk {
+	t.Helper()
 	disk := &smallDisk{}
 	directory := mountFileSystem(t, "-t", "tmpfs", "-o", fmt.Sprint("size=", int(releaseCount*modelSize)), "tmpfs")
-	disk.Store = openStore(t, directory, Options{SharingThreshold: unreachedThreshold, OnDeletion: func(deletion retention.Deletion) { disk.deletions = append(disk.deletions, deletion) }})
+	disk.Store = openStore(t, directory, Options{SharingThreshold: threshold, OnDeletion: func(deletion retention.Deletion) { disk.deletions = append(disk.deletions, deletion) }})
 	disk.evictable = installClosed(t, disk.Store, newModelFixture(1))
 	installRelease(t, disk.Store, newModelFixture(2))
 	return disk
