@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"strings"
 	"syscall"
 	"testing"
 
@@ -40,7 +39,7 @@ func TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt(t *testing.T) {
 	origin, agent := fleet.Origins[0], fleet.Agents[0]
 	restartOnSmallDisk(t, agent, 2*largeSize+largeSize/2)
 	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
-	// The pause, and then a running publication, delay the refill.
+	// The pause, and then a running publication, delay the refill until the server needs the space.
 	fleet.MustRun("pause")
 	origin.Stop()
 	origin.EraseDataDirectory()
@@ -50,10 +49,32 @@ func TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt(t *testing.T) {
 	origin.WaitForStderr("action=upload")
 	fleet.MustRun("resume")
 	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1")
-	fleet.WaitUntilServers("reports a full disk", func(server ServerStatus) bool { return strings.Contains(server.Reason, "the release needs") })
-	require.NotContains(t, agent.ReadStderr(), "release deleted")
-
-	blocker.SendSignal(syscall.SIGINT)
 	fleet.WaitUntilServers("runs v3", func(server ServerStatus) bool { return server.ActiveRelease == "v3" })
-	waitForHolders(t, fleet, 1, "v1")
+	require.True(t, blocker.IsRunning())
+	require.Contains(t, agent.ReadStderr(), "release deleted")
+	waitForHolders(t, fleet, 1, "v1") // The server had the only copy, so the refill has preceded its eviction.
+	blocker.SendSignal(syscall.SIGINT)
+}
+
+func TestConsentEvictsTheOldestReleaseAlthoughAnotherOriginHasReliedOnIt(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	large := fleet.StartOrigin("ams")
+	fleet.WaitUntilRegistered()
+	restartOnSmallDisk(t, large, 3*largeSize+largeSize/2)
+	small := fleet.StartOrigin("fra")
+	fleet.WaitUntilRegistered()
+	restartOnSmallDisk(t, small, 2*largeSize+largeSize/2)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 2, largeSize)
+	// The small origin must evict for a committed release, not for the upload.
+	small.Stop()
+	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1")
+	small.Start()
+	waitForHolders(t, fleet, 2, "v3")
+	small.Stop()
+	publishSequence(t, fleet, 4, 4, largeSize, "--copies", "1", "--allow-eviction")
+	waitForHolders(t, fleet, 1, "v4")
+	require.ElementsMatch(t, []string{"v2", "v3", "v4"}, listHeldReleases(t, fleet, "default", 1))
 }

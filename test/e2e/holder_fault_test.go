@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -81,6 +83,50 @@ func TestRollbackToRottedCopiesOfServersIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRollbackToARottedCopyThatCannotBeDialledHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	fleet, model := StartFleet(t, 1), GenerateBytes(1, largeSize)
+	agent := fleet.Agents[0]
+	disk := restartOnVolume(t, agent, "ext4")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
+	fleet.Origins[0].Stop()
+	plaintextServer := httptest.NewServer(http.NotFoundHandler()) // It fails every TLS handshake.
+	defer plaintextServer.Close()
+	agent.Stop()
+	agent.Args = append(agent.Args, "--advertise", plaintextServer.Listener.Addr().String())
+	agent.Start()
+	waitForLossOfFirstRelease(t, fleet, 2)
+	waitForHolders(t, fleet, 1, "v1")
+	disk.flipBit(model[len(model)-32:])
+	disk.evictFiles("releases/*/model.bin")
+	result := fleet.Run("rollback", "v1", "--json")
+	require.Contains(t, result.Stdout+result.Stderr, "its last holder was lost")
+	require.Contains(t, result.Stdout, `"unknown"`)
+	require.Equal(t, "v1", fleet.GetStatus().TargetRelease)
+}
+
+func TestPausedOriginRepairsARollbackRelease(t *testing.T) {
+	t.Parallel()
+	fleet, model := StartFleet(t, 1), GenerateBytes(1, largeSize)
+	origin := fleet.Origins[0]
+	disk := restartOnVolume(t, origin, "ext4")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
+	fleet.MustRun("pause")
+	origin.Stop()
+	intactBytes := model[len(model)/2:][:64]
+	for disk.containsBytes(intactBytes) {
+		disk.flipBit(intactBytes)
+	}
+	disk.evictFiles("pieces/*/*")
+	origin.Start()
+	WaitUntil(t, "the origin has repaired v1", func() bool { return disk.containsBytes(intactBytes) })
+	waitForHolders(t, fleet, 2, "v1")
 }
 
 // abortJournal makes an ext4 volume read-only, as errors=remount-ro does.

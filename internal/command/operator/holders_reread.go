@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
@@ -73,11 +74,32 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
-		if getRetentionPosition(head.Newest.GetState().GetChannel(o.channel)).Compare(position) > 0 {
-			return fmt.Errorf("%w: another command changed channel %q during the reread of release %q; repeat the rollback if it is still needed", ErrUnchanged, o.channel, name)
+		if later := findLaterRelease(channel, head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position); later != nil && later.Name != name {
+			return fmt.Errorf("%w: a later command selected release %q during the reread of release %q; repeat the rollback if it is still needed, "+
+				"with --skip-rehash to omit the reread", ErrUnchanged, later.Name, name)
 		}
 	}
 	return nil
+}
+
+// findLaterRelease returns the release of current to which a rollback yields, or nil: one that servers may run, and whose
+// command began after the record at startPosition. initial is the channel in that record.
+func findLaterRelease(initial, current record.Channel, startPosition record.Position) *record.Release {
+	releases := []*record.Release{current.Active}
+	if len(current.Canaries) > 0 {
+		releases = append(releases, current.Staged)
+	}
+	for _, release := range releases {
+		if release != nil && release.SelectedPosition.Compare(startPosition) > 0 && !isBeingPublished(initial, release) {
+			return release
+		}
+	}
+	return nil
+}
+
+// isBeingPublished reports whether channel lists a publication of release, which may be nil. A repetition of that command keeps its rank.
+func isBeingPublished(channel record.Channel, release *record.Release) bool {
+	return slices.ContainsFunc(channel.Publications, func(publication record.Publication) bool { return isNamed(release, publication.ReleaseName) })
 }
 
 // findIntactCopy asks the reachable holders to reread, origins first, until one is intact. It adds those that it asks to lease.
@@ -103,7 +125,8 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *
 	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
 	damagedCount := countDamagedCopies(ctx, holders, func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
 		lease.addAddresses(holder.Address)
-		ctx, cancel := context.WithTimeout(ctx, estimateRereadDuration(wait.release.SizeBytes))
+		// A direct request that is dropped uses up the probe timeout before the forwarded one starts.
+		ctx, cancel := context.WithTimeout(ctx, replica.RereadProbeTimeout+estimateRereadDuration(wait.release.SizeBytes))
 		defer cancel()
 		return requestReread(ctx, o.dialer, holder, forwarder, reread)
 	})

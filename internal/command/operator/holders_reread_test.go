@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 )
 
 func TestRollbackAsksHoldersUntilOneIsIntact(t *testing.T) {
@@ -30,4 +31,24 @@ func TestRollbackAsksHoldersUntilOneIsIntact(t *testing.T) {
 	require.LessOrEqual(t, requestCount, maxAskedServerCount)
 	damagedCount, _ = runRereads(false, syscall.ECONNREFUSED)
 	require.Zero(t, damagedCount)
+}
+
+func TestRollbackYieldsOnlyToALaterActivation(t *testing.T) {
+	for _, isStaged := range []bool{false, true} {
+		var model fleetModel
+		model.publishRelease(t, "v1", false)
+		model.publishRelease(t, "v2", false)
+		earlier := model.startPublication("v3", isStaged)
+		initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
+		require.NoError(t, model.applyChange(earlier.commitRelease))
+		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+		isNeeded, err := checkPreviousTarget(initial, model.getChannel(), "v1")
+		require.NoError(t, err)
+		require.True(t, isNeeded)
+
+		model.publishRelease(t, "checkpoint", true)
+		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+		model.publishRelease(t, "fix", false)
+		require.Equal(t, "fix", findLaterRelease(initial, model.getChannel(), startPosition).Name)
+	}
 }

@@ -58,6 +58,9 @@ func checkPreviousTarget(observed, current record.Channel, targetName string) (i
 	switch {
 	case fleetstatus.IsRolledBack(current) && current.Active.Name == targetName:
 		return false, nil
+	case isBeingPublished(observed, current.Active) && !current.Active.IsRollback && current.Active.Name != targetName && len(current.Canaries) == 0,
+		isBeingPublished(observed, current.Staged) && reflect.DeepEqual(observed.Active, current.Active) && len(current.Canaries) == 0:
+		return true, nil // The rollback supersedes a publication that began before it.
 	case !reflect.DeepEqual(observed.Active, current.Active), !reflect.DeepEqual(observed.Staged, current.Staged), len(observed.Canaries) != len(current.Canaries):
 		return false, fmt.Errorf("the rollback to release %q was %w by %s, and has changed nothing", targetName, ErrSuperseded, describeTarget(current))
 	default:

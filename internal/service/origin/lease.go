@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/format/manifest"
@@ -58,63 +58,116 @@ func (o *Origin) isEvictedWithConsent(manifestDigest manifest.Digest) bool {
 	return isPresent
 }
 
-// forgetConsents ends the consents for the releases that are complete again, or no longer retained.
-func (o *Origin) forgetConsents() {
-	for key := range o.consentedDigests.Range {
-		digest := key.(manifest.Digest)
-		isRetained := func(retained replica.Holding) bool { return retained.ManifestDigest == digest }
-		if o.isComplete(digest) || !slices.ContainsFunc(o.plan.Load().ListRetained(), isRetained) {
-			o.consentedDigests.Delete(digest)
+// forgetDeletions ends the consents and the deletedDigests of the releases that are complete again, or no longer retained.
+func (o *Origin) forgetDeletions() {
+	for _, digests := range []*sync.Map{&o.consentedDigests, &o.deletedDigests} {
+		for key := range digests.Range {
+			digest := key.(manifest.Digest)
+			isRetained := func(retained replica.Holding) bool { return retained.ManifestDigest == digest }
+			if o.isComplete(digest) || !slices.ContainsFunc(o.plan.Load().ListRetained(), isRetained) {
+				digests.Delete(digest)
+			}
 		}
 	}
 }
 
-// selectPins returns, by address, which of missingDigests a server is to keep from an eviction. Those are the releases
-// that only servers have, and whose loss no operator has accepted. All other servers remain free to make space.
-func selectPins(missingDigests []manifest.Digest, holdings []peerHolding) map[string][]manifest.Digest {
-	pins, pinCounts := map[string][]manifest.Digest{}, map[manifest.Digest]int{}
+// pinTable has the manifest digests that each server is to keep from an eviction, by address.
+type pinTable map[string][]manifest.Digest
+
+// selectPins pins those of missingDigests that only servers have, and whose loss no operator has accepted. A server that
+// lacks space loses its pin once another copy was pinned in previous, which precedes holdings. If every holder lacks space, the release is among blockingDigests.
+func selectPins(missingDigests []manifest.Digest, holdings []peerHolding, previous pinTable) (pins pinTable, blockingDigests []manifest.Digest) {
+	pins = pinTable{}
 	for _, digest := range missingDigests {
-		pinCounts[digest] = maxPinCount
-	}
-	for _, holding := range holdings {
-		if holding.hasConsent() || holding.peer.IsOrigin && holding.IsComplete {
-			delete(pinCounts, holding.ManifestDigest)
+		holders := slices.DeleteFunc(slices.Clone(holdings), func(holding peerHolding) bool { return holding.ManifestDigest != digest })
+		if slices.ContainsFunc(holders, func(holder peerHolding) bool { return holder.hasConsent() || holder.peer.IsOrigin && holder.IsComplete }) {
+			continue
+		}
+		wasPinned := func(holder peerHolding) bool { return slices.Contains(previous[holder.peer.Address], digest) }
+		holders = slices.DeleteFunc(holders, func(holder peerHolding) bool { return !holder.IsComplete })
+		slices.SortFunc(holders, func(a, b peerHolding) int { return cmp.Compare(a.peer.Name, b.peer.Name) })
+		holders = slices.CompactFunc(holders, func(a, b peerHolding) bool { return a.peer.Address == b.peer.Address })
+		holders = slices.Concat(slices.DeleteFunc(slices.Clone(holders), func(holder peerHolding) bool { return !wasPinned(holder) }), slices.DeleteFunc(holders, wasPinned))
+		var selected, fullHolders []peerHolding
+		for _, holder := range holders {
+			if holder.NodeLacksSpace && len(fullHolders) < maxPinCount {
+				fullHolders = append(fullHolders, holder)
+			} else if !holder.NodeLacksSpace && len(selected) < maxPinCount {
+				selected = append(selected, holder)
+			}
+		}
+		if len(fullHolders) > 0 && !slices.ContainsFunc(selected, wasPinned) {
+			if len(selected) == 0 {
+				blockingDigests = append(blockingDigests, digest)
+			} else {
+				fullHolders = slices.DeleteFunc(fullHolders, func(holder peerHolding) bool { return !wasPinned(holder) })
+			}
+			selected = append(selected, fullHolders...)
+		}
+		for _, holder := range selected {
+			pins[holder.peer.Address] = append(pins[holder.peer.Address], digest)
 		}
 	}
-	slices.SortFunc(holdings, func(a, b peerHolding) int { return cmp.Compare(a.peer.Name, b.peer.Name) })
-	for _, holding := range holdings {
-		if digest, address := holding.ManifestDigest, holding.peer.Address; holding.IsComplete && pinCounts[digest] > 0 && !slices.Contains(pins[address], digest) {
-			pins[address], pinCounts[digest] = append(pins[address], digest), pinCounts[digest]-1
-		}
-	}
-	return pins
+	return pins, blockingDigests
 }
 
-// renewPins replaces previous, which is its last result, with the selectPins for missingDigests.
-func (o *Origin) renewPins(ctx context.Context, requesterID uint64, missingDigests []manifest.Digest, previous map[string][]manifest.Digest) (pins map[string][]manifest.Digest) {
+// renewPins replaces previous, which is its last result, with the selectPins for missingDigests. It returns the pins that are in effect.
+func (o *Origin) renewPins(ctx context.Context, missingDigests []manifest.Digest, previous pinTable) pinTable {
+	var pins pinTable
+	var blockingDigests []manifest.Digest
 	if missingDigests = slices.DeleteFunc(slices.Clone(missingDigests), o.isEvictedWithConsent); len(missingDigests) > 0 {
-		pins = selectPins(missingDigests, o.surveyAllPeers(ctx))
+		pins, blockingDigests = selectPins(missingDigests, o.surveyAllPeers(ctx), previous)
 	}
+	o.blockingDigests.Store(&blockingDigests)
 	if len(pins) > 0 && len(previous) == 0 {
 		defer o.config.Logger.Info("servers keep rollback releases until their refill", "server_count", len(pins))
 	}
+	var mutex sync.Mutex
+	granted := pinTable{}
 	o.callPeers(ctx, false, func(ctx context.Context, server topology.Member) {
-		if pins[server.Address] != nil || previous[server.Address] != nil {
-			_ = replica.RequestPin(ctx, o.config.Dialer, server.Address, requesterID, pins[server.Address]) // The next round repeats it, or it lapses.
+		digests := pins[server.Address]
+		if digests == nil && previous[server.Address] == nil {
+			return
+		}
+		if replica.RequestPin(ctx, o.config.Dialer, server.Address, o.requesterID+1, digests) != nil {
+			digests = previous[server.Address] // The next round repeats the request, or the pin lapses.
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if digests != nil {
+			granted[server.Address] = digests
 		}
 	})
-	return pins
+	return granted
+}
+
+// hasNewlyBlockedServer reports whether a server of pins lacks space, and has a pinned release that is not among blockingDigests.
+func (o *Origin) hasNewlyBlockedServer(ctx context.Context, pins pinTable) bool {
+	if len(pins) == 0 {
+		return false
+	}
+	var isBlocked atomic.Bool
+	blockingDigests := *o.blockingDigests.Load()
+	o.callPeers(ctx, false, func(ctx context.Context, server topology.Member) {
+		if !slices.ContainsFunc(pins[server.Address], func(digest manifest.Digest) bool { return !slices.Contains(blockingDigests, digest) }) {
+			return
+		}
+		if holdings, _ := replica.FetchHoldings(ctx, o.config.Dialer, server.Address, ""); len(holdings) > 0 && holdings[0].NodeLacksSpace { // The next round repeats it.
+			isBlocked.Store(true)
+		}
+	})
+	return isBlocked.Load()
 }
 
 // runLeases asks the servers to keep the rollback releases that the origin has yet to refill, until ctx ends.
 func (o *Origin) runLeases(ctx context.Context) {
 	var leasedDigests []manifest.Digest
-	var pins map[string][]manifest.Digest
+	var pins pinTable
 	var requestTime time.Time
 	var delay time.Duration
-	for requesterID := rand.Uint64(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		o.shortages.forgetShortages(o.isComplete)
-		o.forgetConsents()
+		o.forgetDeletions()
 		var missingDigests []manifest.Digest
 		for _, missing := range o.listMissingReleases() {
 			if !o.shortages.isLasting(missing.ManifestDigest) {
@@ -128,9 +181,11 @@ func (o *Origin) runLeases(ctx context.Context) {
 			}
 			leasedDigests, requestTime = missingDigests, time.Now()
 			o.callPeers(ctx, false, func(ctx context.Context, server topology.Member) {
-				_ = replica.RequestLease(ctx, o.config.Dialer, server.Address, requesterID, leasedDigests) // The next round repeats it.
+				_ = replica.RequestLease(ctx, o.config.Dialer, server.Address, o.requesterID, leasedDigests) // The next round repeats it.
 			})
-			pins = o.renewPins(ctx, requesterID+1, leasedDigests, pins)
+			pins = o.renewPins(ctx, leasedDigests, pins)
+		} else if o.hasNewlyBlockedServer(ctx, pins) {
+			pins = o.renewPins(ctx, leasedDigests, pins)
 		}
 		waitCtx, cancel := context.WithTimeout(ctx, minSurveyDelay)
 		o.deletions.Wait(waitCtx)

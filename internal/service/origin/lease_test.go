@@ -25,5 +25,26 @@ func TestOnlyReleasesThatNoOriginHasOrHasEvictedArePinned(t *testing.T) {
 			addHolding(name, digest, name != "a")
 		}
 	}
-	require.Equal(t, map[string][]manifest.Digest{"b": {onServers}, "c": {onServers}}, selectPins([]manifest.Digest{onServers, onOrigin, evicted}, holdings))
+	pins, blockingDigests := selectPins([]manifest.Digest{onServers, onOrigin, evicted}, holdings, nil)
+	require.Equal(t, pinTable{"b": {onServers}, "c": {onServers}}, pins)
+	require.Empty(t, blockingDigests)
+}
+
+func TestPinsMoveFromServersThatLackSpace(t *testing.T) {
+	digests, holdings := []manifest.Digest{{1}}, make([]peerHolding, 3)
+	for index, name := range []string{"a", "b", "c"} {
+		holding := &holdings[index]
+		holding.ManifestDigest, holding.IsComplete, holding.NodeLacksSpace = digests[0], true, name != "c"
+		holding.peer.Name, holding.peer.Address = name, name
+	}
+	initial := pinTable{"a": digests, "b": digests}
+	pins, blockingDigests := selectPins(digests, holdings, initial)
+	require.Equal(t, pinTable{"a": digests, "b": digests, "c": digests}, pins, "c may evict its copy until it is pinned")
+	require.Empty(t, blockingDigests)
+	pins, _ = selectPins(digests, holdings, pins)
+	require.Equal(t, pinTable{"c": digests}, pins)
+
+	pins, blockingDigests = selectPins(digests, holdings[:2], initial)
+	require.Equal(t, initial, pins)
+	require.Equal(t, digests, blockingDigests)
 }

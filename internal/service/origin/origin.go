@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -68,7 +69,14 @@ type Origin struct {
 	shortages shortageTable
 	// consentedDigests has the manifest digests of the releases that were evicted with an operator's consent, until their refill.
 	consentedDigests sync.Map
-	backlog          atomic.Pointer[error] // the result of CheckBacklog
+	// deletedDigests has the manifest digests of the retained releases that this process has deleted, until their refill.
+	deletedDigests sync.Map
+	// pinnedOriginAddresses has, by manifest digest, the origin whose copy confirmReplicated has pinned.
+	pinnedOriginAddresses sync.Map
+	// blockingDigests are those of the pinned releases whose space a server needs.
+	blockingDigests atomic.Pointer[[]manifest.Digest]
+	requesterID     uint64                // of the origin's leases
+	backlog         atomic.Pointer[error] // the result of CheckBacklog
 
 	opened     chan struct{}          // closed once the engine has its store
 	openReason atomic.Pointer[string] // why opened is not closed
@@ -79,10 +87,11 @@ func New(config Config) *Origin {
 	engine := &pieceEngine{onComplete: config.Deltas.IndexRelease, hasPolicy: make(chan struct{})}
 	config.Engine, config.FindRetained = engine, engine.findRetained
 	config.VerifyStored, config.ForwardReread, config.ListStoredPieces = engine.verifyStored, config.forwardReread, engine.listStoredPieces
-	o := &Origin{engine: engine, opened: make(chan struct{}), deletions: wakeup.NewSignal()}
+	o := &Origin{engine: engine, opened: make(chan struct{}), deletions: wakeup.NewSignal(), requesterID: rand.Uint64()}
 	config.IsEvictedWithConsent = o.isEvictedWithConsent
 	o.config, o.replicas = config, replica.NewSet(config.Config)
 	o.plan.Store(&replica.Plan{})
+	o.blockingDigests.Store(new([]manifest.Digest))
 	o.backlog.Store(&errBacklogUnknown)
 	o.openReason.Store(new("loading the piece store"))
 	return o
@@ -99,6 +108,8 @@ func (o *Origin) Register(server *transport.Server, routes *http.ServeMux) {
 
 // Run follows the newest record until ctx ends, and returns after every goroutine has exited.
 func (o *Origin) Run(ctx context.Context) (err error) {
+	var pinRequests sync.WaitGroup
+	defer pinRequests.Wait()
 	options := o.config.StoreOptions
 	options.ListReplicated = func() []manifest.Digest { return o.listReplicated(ctx) }
 	options.ConfirmReplicated = func(digest manifest.Digest) bool { return o.confirmReplicated(ctx, digest) }
@@ -106,6 +117,8 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 		if deletion.HasConsent {
 			o.consentedDigests.Store(deletion.ID, true)
 		}
+		o.deletedDigests.Store(deletion.ID, true)
+		pinRequests.Go(func() { o.endOriginPin(ctx, deletion.ID) })
 		if o.deletions.Notify(); o.config.StoreOptions.OnDeletion != nil {
 			o.config.StoreOptions.OnDeletion(deletion)
 		}
@@ -147,7 +160,7 @@ func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(plan.Fallback)...)
 	}
 	needs.RetainedIDs = append(needs.RetainedIDs, listRetainedIDs(state, needs.Name, o.replicas.ListNewest(needs.Name), o.config.RetainedReleaseCount)...)
-	if running := o.engine.refill.Load(); running != nil && slices.Contains(needs.RetainedIDs, running.GetID()) && allowsRefill(state) {
+	if running := o.engine.refill.Load(); running != nil && slices.Contains(needs.RetainedIDs, running.GetID()) && o.allowsRefillOf(state, &running.Release) {
 		needs.Refill = &running.Release
 	}
 }

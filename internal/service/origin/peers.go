@@ -105,11 +105,28 @@ func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, surveyTimeout+time.Duration(holding.SizeBytes/minVerifiedBytesPerSecond)*time.Second)
-		isGranted, _ := replica.RequestVerifiedLease(callCtx, o.config.Dialer, holding.peer.Address, manifestDigest) // Another node may answer.
+		isGranted, _ := replica.RequestVerifiedLease(callCtx, o.config.Dialer, holding.peer.Address, o.getVerifiedLeaseID(manifestDigest), manifestDigest) // Another node may answer.
 		cancel()
+		if isGranted && holding.peer.IsOrigin {
+			o.pinnedOriginAddresses.Store(manifestDigest, holding.peer.Address)
+		}
 		if askedAddresses = append(askedAddresses, holding.peer.Address); isGranted || len(askedAddresses) == maxVerifierCount {
 			return isGranted
 		}
 	}
 	return false
+}
+
+func (o *Origin) getVerifiedLeaseID(manifestDigest manifest.Digest) uint64 {
+	return o.requesterID ^ manifestDigest.GetContentID()
+}
+
+// endOriginPin follows the deletion of a release, and turns the pin of confirmReplicated on another origin into a plain lease.
+// That origin now finds no other copy here, so it evicts its own only with an operator's consent, which the pin would override.
+func (o *Origin) endOriginPin(ctx context.Context, manifestDigest manifest.Digest) {
+	if address, isPinned := o.pinnedOriginAddresses.LoadAndDelete(manifestDigest); isPinned {
+		ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
+		defer cancel()
+		_ = replica.RequestLease(ctx, o.config.Dialer, address.(string), o.getVerifiedLeaseID(manifestDigest), []manifest.Digest{manifestDigest}) // Otherwise the pin lapses.
+	}
 }

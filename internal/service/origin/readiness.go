@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"rackswarm/internal/format/manifest"
@@ -60,7 +61,10 @@ func (o *Origin) findBacklog(ctx context.Context) (awaitedDigest manifest.Digest
 	if len(missing) == 0 {
 		return manifest.Digest{}, nil
 	}
-	holdings = append(holdings, o.surveyPeers(ctx, false)...)
+	serverHoldings, serverFailures := o.surveyPeersWithErrors(ctx, false)
+	holdings = append(holdings, serverHoldings...)
+	// A large fleet always has a server that is down, so only one that is starting delays readiness.
+	startingIndex := slices.IndexFunc(serverFailures, func(err error) bool { return strings.Contains(err.Error(), replica.ErrStarting.Error()) })
 	for _, release := range missing {
 		index := slices.IndexFunc(holdings, func(holding peerHolding) bool {
 			return holding.IsComplete && holding.ManifestDigest == release.ManifestDigest
@@ -68,9 +72,11 @@ func (o *Origin) findBacklog(ctx context.Context) (awaitedDigest manifest.Digest
 		switch description := fmt.Sprintf("release %q of channel %q is missing", release.Name, release.Channel); {
 		case index < 0 && len(failures) > 0:
 			return release.ManifestDigest, fmt.Errorf("%s, and another origin may hold it: %w; start that origin, or run remove-node", description, failures[0])
+		case index < 0 && startingIndex >= 0:
+			return release.ManifestDigest, fmt.Errorf("%s, and a server may hold it: %w", description, serverFailures[startingIndex])
 		case index < 0, o.isComplete(release.ManifestDigest):
 		case plan.GetStatus(release.GetID()).Pieces == nil && o.lacksSpace(ctx, holdings[index]):
-		case !allowsRefill(plan.State):
+		case !o.allowsRefillOf(plan.State, &release.Release):
 			return release.ManifestDigest, fmt.Errorf("%s, and a pause or a publication may delay its download", description)
 		default:
 			return release.ManifestDigest, fmt.Errorf("%s, which node %q holds", description, holdings[index].peer.Name)

@@ -44,10 +44,15 @@ func (o *Origin) runRefills(ctx context.Context) {
 	var surveyTime time.Time
 	var surveyedDigests []manifest.Digest
 	for delay := minSurveyDelay; wakeup.Sleep(ctx, minSurveyDelay); {
-		if plan := o.plan.Load(); !plan.IsCaughtUp || !allowsRefill(plan.State) {
+		plan := o.plan.Load()
+		if !plan.IsCaughtUp {
 			continue
 		}
-		missing := o.listMissingReleases()
+		missing := slices.DeleteFunc(o.listMissingReleases(), func(release replica.Holding) bool { return !o.allowsRefillOf(plan.State, &release.Release) })
+		if len(missing) == 0 && !allowsRefill(plan.State) {
+			surveyedDigests = nil
+			continue
+		}
 		var missingDigests []manifest.Digest
 		for index := range missing {
 			missingDigests = append(missingDigests, missing[index].ManifestDigest)
@@ -65,6 +70,16 @@ func (o *Origin) runRefills(ctx context.Context) {
 // allowsRefill reports false during a pause, and during a publication, which may need the space and the link.
 func allowsRefill(state record.State) bool {
 	return !state.Limits.IsPaused && !slices.ContainsFunc(state.ListChannelNames(), func(name string) bool { return len(state.GetChannel(name).Publications) > 0 })
+}
+
+// allowsRefillOf is allowsRefill with two exceptions: the repair of a release that was complete,
+// and a release whose pin keeps a server from downloading a committed one.
+func (o *Origin) allowsRefillOf(state record.State, release *record.Release) bool {
+	if allowsRefill(state) || slices.Contains(*o.blockingDigests.Load(), release.ManifestDigest) {
+		return true
+	}
+	_, wasDeleted := o.deletedDigests.Load(release.ManifestDigest)
+	return !wasDeleted && o.plan.Load().WasComplete(release) && o.engine.FindRelease(release.ManifestDigest) != nil
 }
 
 // listMissingReleases returns the incomplete retained contents that no channel names, newest first.
@@ -103,7 +118,7 @@ func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding) 
 	missing = slices.DeleteFunc(missing, func(release replica.Holding) bool { return holderAddresses[release.GetID()] == nil })
 	defer o.setRefill(nil)
 	for index, release := range missing {
-		if ctx.Err() != nil || !allowsRefill(o.plan.Load().State) {
+		if ctx.Err() != nil || !o.allowsRefillOf(o.plan.Load().State, &release.Release) {
 			return
 		}
 		started := &refill{Holding: release, remainingCount: len(missing) - index}
@@ -158,7 +173,7 @@ func (o *Origin) refillRelease(ctx context.Context, started *refill, address str
 	for wakeup.Sleep(ctx, refillPollInterval) && !o.isComplete(started.ManifestDigest) {
 		plan := o.plan.Load()
 		isRetained := func(retained replica.Holding) bool { return retained.GetID() == started.GetID() }
-		if !allowsRefill(plan.State) || !slices.ContainsFunc(plan.ListRetained(), isRetained) {
+		if !o.allowsRefillOf(plan.State, &started.Release) || !slices.ContainsFunc(plan.ListRetained(), isRetained) {
 			return errors.New("a command has ended the download")
 		}
 		if plan.GetStatus(started.GetID()).IsStalled() {

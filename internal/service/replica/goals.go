@@ -123,6 +123,9 @@ func (d *decisionInputs) listNewlyComplete() map[manifest.Digest]record.Position
 		for _, release := range channel.Releases {
 			addRelease(release)
 		}
+		if channel.Refill != nil {
+			addRelease(channel.Refill)
+		}
 	}
 	return completed
 }

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica/replicapb"
@@ -22,6 +24,9 @@ const (
 	maxRequestedCount       = 8
 )
 
+// ErrStarting is the answer of a node that does not know its holdings yet. A caller receives only its text.
+var ErrStarting = errors.New("the node is starting")
+
 // Holding is a release that a node retains in a channel. A node cannot sign it.
 type Holding struct {
 	record.Release
@@ -34,6 +39,8 @@ type Holding struct {
 	RecordPosition record.Position
 	// IsEvictedWithConsent is the result of Config.IsEvictedWithConsent.
 	IsEvictedWithConsent bool
+	// NodeLacksSpace is set while the download of a committed release waits for disk space on the node.
+	NodeLacksSpace bool
 
 	isOnlyStaged bool
 }
@@ -55,6 +62,7 @@ func FetchHoldings(ctx context.Context, dialer *transport.Dialer, address, chann
 			holdings = append(holdings, Holding{
 				Release: *release, Channel: encoded.GetChannel(), IsComplete: encoded.GetIsComplete(), IsLasting: encoded.GetIsLasting(),
 				RecordPosition: record.DecodePosition(response.GetRecordPosition()), isOnlyStaged: encoded.GetIsOnlyStaged(), IsEvictedWithConsent: encoded.GetIsEvictedWithConsent(),
+				NodeLacksSpace: response.GetLacksSpace(),
 			})
 		}
 	}
@@ -84,8 +92,8 @@ var HoldingsPaths = []string{holdingsPath, leasePath, rereadPath, storedPiecesPa
 func (s *Set) RegisterHoldings(routes *http.ServeMux, listComplete func() []manifest.Digest) {
 	serve := func(_ context.Context, request *replicapb.HoldingsRequest) (*replicapb.HoldingsResponse, error) {
 		plan := s.plan.Load()
-		if plan == nil {
-			return &replicapb.HoldingsResponse{}, nil
+		if plan == nil || !s.isListLoaded.Load() {
+			return nil, ErrStarting
 		}
 		s.serveRequestedRelease(plan, request.GetManifestDigest())
 		return plan.describeHoldings(request, listComplete()), nil
@@ -120,7 +128,7 @@ func (p *Plan) listKept(manifestDigest []byte) (releases []*record.Release) {
 }
 
 func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, completeDigests []manifest.Digest) *replicapb.HoldingsResponse {
-	response, isComplete := &replicapb.HoldingsResponse{RecordPosition: record.EncodePosition(p.State.Position)}, map[manifest.Digest]bool{}
+	response, isComplete := &replicapb.HoldingsResponse{RecordPosition: record.EncodePosition(p.State.Position), LacksSpace: p.lacksSpace()}, map[manifest.Digest]bool{}
 	for _, digest := range completeDigests {
 		isComplete[digest] = true
 	}
@@ -141,6 +149,31 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, completeDige
 		}
 	}
 	return response
+}
+
+// lacksSpace returns Holding.NodeLacksSpace.
+func (p *Plan) lacksSpace() bool {
+	for _, channel := range p.channels {
+		uploads := p.State.GetChannel(channel.Name).ListUploads()
+		for _, release := range channel.Releases {
+			status := p.GetStatus(release.GetID())
+			progress := status.GetProgress()
+			isUpload := slices.ContainsFunc(uploads, func(upload *record.Release) bool { return upload.IncludesContent(release) })
+			if !isUpload && status.Mode == ModeDownload && errors.Is(errors.Join(status.diskError, progress.Fault, progress.Warning), retention.ErrDiskFull) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// WasComplete reports whether the node has had every piece of release since the command that last selected it.
+func (p *Plan) WasComplete(release *record.Release) bool {
+	if p.index == nil {
+		return false
+	}
+	entry := p.index.findSelection(release)
+	return entry != nil && entry.wasComplete
 }
 
 // ListRetained returns the committed releases with Channel.RetainedIDs, newest first, without Holding.IsComplete.

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica/replicapb"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
 )
 
 // This file lets a command inspect one copy of a release, where a node's report does not suffice.
@@ -20,6 +23,10 @@ const (
 	storedPiecesPath = "/v1/stored-pieces"
 
 	maxStoredPiecesResponseSize = pieceset.MaxPieceCount + maxHoldingsRequestSize
+
+	// RereadProbeTimeout is how long a node may answer no probe during the reread for a rollback.
+	RereadProbeTimeout  = 5 * time.Second
+	rereadProbeInterval = time.Second
 )
 
 // Reread selects the release that a node is to read.
@@ -31,11 +38,40 @@ type Reread struct {
 
 // RequestReread returns once the node at address has read its copy of a release. It then repairs a damaged one
 // that a channel names. Unless forwardedNodeName is empty, the origin at address asks that node instead.
+// With a PinRequesterID, it fails once the node at address has answered no probe for RereadProbeTimeout.
 func RequestReread(ctx context.Context, dialer *transport.Dialer, address, forwardedNodeName string, reread Reread) (isIntact bool, err error) {
 	request := &replicapb.RereadRequest{ManifestDigest: reread.ManifestDigest[:], ForwardedNodeName: forwardedNodeName, LeaseRequesterId: reread.PinRequesterID}
 	response := &replicapb.RereadResponse{}
-	err = dialer.Call(ctx, address, rereadPath, request, response, maxHoldingsRequestSize)
+	sendRequest := func(ctx context.Context) error {
+		return dialer.Call(ctx, address, rereadPath, request, response, maxHoldingsRequestSize)
+	}
+	if reread.PinRequesterID == 0 {
+		err = sendRequest(ctx)
+	} else {
+		err = callWithProbes(ctx, sendRequest, func(ctx context.Context) error {
+			// No release has the zero digest, so the response is empty.
+			return dialer.Call(ctx, address, holdingsPath, &replicapb.HoldingsRequest{ManifestDigest: make([]byte, len(manifest.Digest{}))}, &replicapb.HoldingsResponse{}, maxHoldingsRequestSize)
+		})
+	}
 	return response.GetIsIntact(), err
+}
+
+// callWithProbes cancels sendRequest once sendProbe has not succeeded for RereadProbeTimeout.
+func callWithProbes(ctx context.Context, sendRequest, sendProbe func(context.Context) error) error {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(RereadProbeTimeout, func() { cancel(fmt.Errorf("the node has answered no probe for %s", RereadProbeTimeout)) })
+	defer timer.Stop()
+	probes.Go(func() {
+		for wakeup.Sleep(ctx, rereadProbeInterval) {
+			if sendProbe(ctx) == nil {
+				timer.Reset(RereadProbeTimeout)
+			}
+		}
+	})
+	return sendRequest(ctx)
 }
 
 func (s *Set) handleRereadRequest(ctx context.Context, request *replicapb.RereadRequest) (_ *replicapb.RereadResponse, err error) {
@@ -44,7 +80,7 @@ func (s *Set) handleRereadRequest(ctx context.Context, request *replicapb.Reread
 	case len(digest) != len(manifest.Digest{}):
 		err = fmt.Errorf("manifest_digest has %d bytes, expected %d", len(digest), len(manifest.Digest{}))
 	case s.plan.Load() == nil:
-		err = errors.New("the node is starting")
+		err = ErrStarting
 	case nodeName == "":
 		response.IsIntact = s.rereadCopy(ctx, Reread{manifest.Digest(digest), request.GetLeaseRequesterId()})
 	case s.config.ForwardReread == nil:

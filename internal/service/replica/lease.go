@@ -45,8 +45,8 @@ func newLeaseRequest(requesterID uint64, pins bool, manifestDigests ...manifest.
 }
 
 // RequestVerifiedLease is RequestPin for one release, which the node rereads before it answers.
-func RequestVerifiedLease(ctx context.Context, dialer *transport.Dialer, address string, manifestDigest manifest.Digest) (isGranted bool, err error) {
-	request, response := newLeaseRequest(manifestDigest.GetContentID(), true, manifestDigest), &replicapb.RetentionLeaseResponse{}
+func RequestVerifiedLease(ctx context.Context, dialer *transport.Dialer, address string, requesterID uint64, manifestDigest manifest.Digest) (isGranted bool, err error) {
+	request, response := newLeaseRequest(requesterID, true, manifestDigest), &replicapb.RetentionLeaseResponse{}
 	request.Verifies = true
 	err = dialer.Call(ctx, address, leasePath, request, response, maxLeaseRequestSize)
 	return response.GetIsGranted(), err

@@ -242,8 +242,10 @@ type HoldingsResponse struct {
 	RecordPosition *recordpb.Position `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	Holdings       []*Holding         `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	Manifest       []byte             `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The download of a committed release waits for disk space.
+	LacksSpace    bool `protobuf:"varint,10,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldingsResponse) Reset() {
@@ -295,6 +297,13 @@ func (x *HoldingsResponse) GetManifest() []byte {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *HoldingsResponse) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
 }
 
 type Holding struct {
@@ -734,11 +743,14 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"T\n" +
 	"\x0fHoldingsRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xb1\x01\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xd2\x01\n" +
 	"\x10HoldingsResponse\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x129\n" +
 	"\bholdings\x18\x02 \x03(\v2\x1d.rackswarm.replica.v1.HoldingR\bholdings\x12\x1a\n" +
-	"\bmanifest\x18\x03 \x01(\fR\bmanifest\"\xf8\x01\n" +
+	"\bmanifest\x18\x03 \x01(\fR\bmanifest\x12\x1f\n" +
+	"\vlacks_space\x18\n" +
+	" \x01(\bR\n" +
+	"lacksSpace\"\xf8\x01\n" +
 	"\aHolding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12$\n" +
