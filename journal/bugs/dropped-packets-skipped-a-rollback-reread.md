@@ -10,4 +10,4 @@
 
 **Cost and limits.** A holder that is too loaded to answer for 5 s is skipped. If four are, the command commits on their reports.
 
-**Tests.** `TestRereadEndsSoonAfterItsNodeStopsAnswering`. `TestRollbackToARottedCopyThatCannotBeDialledHasAnUnknownOutcome` covers the commit without a reread.
+**Tests.** `TestRereadEndsSoonAfterItsNodeStopsAnswering`. `TestRollbackToARottedCopyThatCannotBeDialledIsRefused` checks the error after a commit without a reread.

@@ -75,6 +75,5 @@ func TestConsentEvictsTheOldestReleaseAlthoughAnotherOriginHasReliedOnIt(t *test
 	waitForHolders(t, fleet, 2, "v3")
 	small.Stop()
 	publishSequence(t, fleet, 4, 4, largeSize, "--copies", "1", "--allow-eviction")
-	waitForHolders(t, fleet, 1, "v4")
-	require.ElementsMatch(t, []string{"v2", "v3", "v4"}, listHeldReleases(t, fleet, "default", 1))
+	waitForHolders(t, fleet, 1, "v2", "v3", "v4") // The origin has no room for a fourth.
 }

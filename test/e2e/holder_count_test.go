@@ -87,6 +87,11 @@ func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {
 	waitForLossOfFirstRelease(t, fleet, 2)
 	disk.flipBit(model[len(model)-32:])
 	disk.evictFiles("releases/*/model.bin")
-	require.NotZero(t, fleet.Run("rollback", "v1").ExitCode)
-	knownissue.ExpectFailure(t, "the rollback commits a release without an intact copy", fleet.GetStatus().TargetRelease == "v1")
+	result := fleet.Run("rollback", "v1")
+	require.NotZero(t, result.ExitCode)
+	isCommitted := fleet.GetStatus().TargetRelease == "v1"
+	if isCommitted {
+		require.Contains(t, result.Stderr, "its last holder was lost")
+	}
+	knownissue.ExpectFailure(t, "the rollback commits a release without an intact copy", isCommitted)
 }

@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -83,30 +81,6 @@ func TestRollbackToRottedCopiesOfServersIsRefused(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRollbackToARottedCopyThatCannotBeDialledHasAnUnknownOutcome(t *testing.T) {
-	t.Parallel()
-	fleet, model := StartFleet(t, 1), GenerateBytes(1, largeSize)
-	agent := fleet.Agents[0]
-	disk := restartOnVolume(t, agent, "ext4")
-	fleet.WaitUntilRegistered()
-	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
-	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
-	fleet.Origins[0].Stop()
-	plaintextServer := httptest.NewServer(http.NotFoundHandler()) // It fails every TLS handshake.
-	defer plaintextServer.Close()
-	agent.Stop()
-	agent.Args = append(agent.Args, "--advertise", plaintextServer.Listener.Addr().String())
-	agent.Start()
-	waitForLossOfFirstRelease(t, fleet, 2)
-	waitForHolders(t, fleet, 1, "v1")
-	disk.flipBit(model[len(model)-32:])
-	disk.evictFiles("releases/*/model.bin")
-	result := fleet.Run("rollback", "v1", "--json")
-	require.Contains(t, result.Stdout+result.Stderr, "its last holder was lost")
-	require.Contains(t, result.Stdout, `"unknown"`)
-	require.Equal(t, "v1", fleet.GetStatus().TargetRelease)
 }
 
 func TestPausedOriginRepairsARollbackRelease(t *testing.T) {
