@@ -13,3 +13,5 @@
 **Tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestMissedRollbackPrecedesTheDownloadOfTheNextRelease`, `TestBackupWithAVariantBelongsToTheFleetThatBindsItsName`.
 
 **Expected failure.** `TestReplacedRollbackOutlastsTheRepetitionOfAnotherRelease` shows that the record then drops the rollback.
+
+**A test that raced with the fix.** `TestServerThatMayActivateTheSelectedReleaseSkipsAReplacedRollback` failed once under load: its server was granted the rollback before it had downloaded v3, which is now right. The test stops the tracker until v3 is sealed, and requires the same hooks.

@@ -67,8 +67,15 @@ func TestServerThatMayActivateTheSelectedReleaseSkipsAReplacedRollback(t *testin
 	fleet.publishRelease("v2", "--wait")
 	late.Stop()
 	fleet.MustRun("rollback", "v1")
-	fleet.MustRun("publish", WriteRelease(t, 3, 8<<20), "--name", "v3")
+	fleet.publishRelease("v3", "--wait", "--max-unavailable", "1")
+	selectedPath, err := os.Readlink(filepath.Join(fleet.Agents[0].DataDirectory, "current"))
+	require.NoError(t, err)
+	// With a grant, it would follow the rollback during the download of v3.
+	fleet.Trackers[0].Stop()
 	late.Start()
+	late.WaitForStderr(`"release sealed" release_id=` + filepath.Base(selectedPath))
+	fleet.Trackers[0].Start()
+	WaitUntil(t, "the server has run the hook of v3", func() bool { return slices.Contains(fleet.listHookReleases(late), "v3") })
 	fleet.requireWaitOutcome("succeeded", "activate", "v3")
 	require.Equal(t, []string{"v1", "v2", "v3"}, fleet.listHookReleases(late))
 }
