@@ -10,6 +10,8 @@
 
 **Cost and limits.** A cancellation reads `/proc` once more. A process that has also lost its parent before then, as after a double fork, is still missed; only a cgroup would find it.
 
+**Related.** [The same child after the agent is killed](hook-child-outlived-a-killed-agent.md).
+
 **Tests.** `TestCancelledHookLeavesNoProcess`.
 
 **Expected failure.** `TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment`.

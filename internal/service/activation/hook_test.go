@@ -2,6 +2,7 @@ package activation
 
 import (
 	"context"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -60,6 +61,25 @@ func TestCancelledHookLeavesNoProcess(t *testing.T) {
 			require.Eventually(t, func() bool { return !isLocked(t, filepath.Join(input.releasePath, "lock")) }, time.Minute, 10*time.Millisecond)
 		})
 	}
+}
+
+// The supervisor sees only that its control pipe closes, as when the agent is killed.
+func TestSupervisorKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
+	directory := t.TempDir()
+	supervisor, err := startSupervisor(io.Discard)
+	require.NoError(t, err)
+	defer supervisor.close()
+	// The name of the grandchild resembles the fields that follow it in /proc/PID/stat.
+	command := exec.Command("/bin/sh", "-c", `ln -s /bin/sh 'a) S 1 1 *'; `+
+		`setsid env -i flock lock './a) S 1 1 *' -c 'touch started; while test -e started; do sleep 0.1; done' >/dev/null 2>&1 & wait`)
+	command.Dir, command.SysProcAttr = directory, &unix.SysProcAttr{Setpgid: true}
+	require.NoError(t, command.Start())
+	supervisor.attach(command.Process.Pid)
+	waitForFile(t, filepath.Join(directory, "started"))
+
+	supervisor.close()
+	require.ErrorContains(t, command.Wait(), "killed")
+	require.Eventually(t, func() bool { return !isLocked(t, filepath.Join(directory, "lock")) }, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment(t *testing.T) {

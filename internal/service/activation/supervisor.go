@@ -10,11 +10,35 @@ import (
 	"time"
 )
 
-// supervisorScript reads a process group from descriptor 3, and kills that group
+// supervisorScript reads a process group from descriptor 3, and kills that group and its descendants
 // unless a second line follows. It relays stdin to the agent, and discards it once
 // the agent has stopped reading, until the last writer exits.
+//
+// kill_descendants runs first, because the end of the group orphans its children, which the restarted agent
+// could then not identify. It takes each process ID from the path, since a process chooses the name in its stat file.
 const supervisorScript = `trap '' TERM
-{ read -r group && { read -r line || kill -s KILL -- "-$group"; }; } <&3 >/dev/null &
+kill_descendants() {
+	stats=$(LC_ALL=C command -p grep -s '' /proc/[0-9]*/stat /dev/null)
+	set -f
+	IFS='
+'
+	found=' ' previous=
+	while [ "$found" != "$previous" ]; do
+		previous=$found
+		for stat in $stats; do
+			fields=${stat##*) ? } stat=${stat#/proc/}
+			process=${stat%%/*} parent=${fields%% *} fields=${fields#* }
+			case $found in
+			*" $process "*) ;;
+			*" $parent "*) found=" $process$found" ;;
+			*) [ "${fields%% *}" != "$1" ] || found=" $process$found" ;;
+			esac
+		done
+	done
+	IFS=' '
+	kill -s KILL $found
+}
+{ read -r group && { read -r line || { kill_descendants "$group"; kill -s KILL -- "-$group"; }; }; } <&3 >/dev/null &
 command -p cat
 command -p cat >/dev/null
 wait`
@@ -59,7 +83,7 @@ func startSupervisor(outputCopy io.Writer) (*supervisor, error) {
 	return s, nil
 }
 
-// attach makes the supervisor kill the process group groupID when the agent ends.
+// attach makes the supervisor kill the process group groupID and its descendants when the agent ends.
 func (s *supervisor) attach(groupID int) {
 	_, _ = fmt.Fprintln(s.control, groupID) // fails only if another program has killed the supervisor
 }
