@@ -6,13 +6,19 @@
 
 **Cause.** Each scheduler used the whole cap.
 
-**Fix.** A scheduler uses the share of a rack's cap that matches the share of its servers that report, and likewise for its group and the site links. The shares of all schedulers add up to at most one. The rack now receives 0.97 times its cap.
+**Status.** Open. A fix was made and reverted.
 
-**Cost.** A server that is down looks like one behind a partition, so capped rollouts are slower by the share of such servers. The exception is a server whose connection closed while it was reporting, until its scheduler is replaced.
-If such a server restarts behind a partition, its share is used twice.
+**Attempt.** Each scheduler used the share of a cap that matched the share of its servers that reported, and the rack received 0.97 times its cap. Servers whose connection had closed held no share.
+That [throttled healthy sites](stopped-servers-throttled-healthy-sites.md) behind stopped servers, which is worse. It also missed a partition that resets connections (1.82 times the cap), and servers that restart behind one (1.49, simulated).
 
-**Rejected.** Giving the whole cap to a majority would stop the other side.
+**Why no share works.** A scheduler receives the same messages whether its silent servers are powered off, or follow another scheduler and another origin. The first case needs the whole cap, and the second a share.
 
-**Tests.** `TestCapsCoverBothSchedulersOfAPartitionedRack`, `TestRackUsesItsWholeCapAfterServersExit`. In the trace `isolated_leader`, one of two servers now gets half of the cap.
+**Rejected by reasoning.**
 
-**Expected failure.** `TestCapCoversServersThatRestartBehindAPartition`: 1.49 times the cap, if two of four servers restart (simulated).
+- The whole cap for a majority stops the other side, and also the survivors of a rack that is mostly down.
+- A share of at least a half still halves healthy sites, and allows 1.5 times the cap.
+- Exits that the trackers record cover neither a crash nor a power loss.
+
+**Untried.** A share only for silent servers that a tracker still sees. That would cover partitions in which both sides reach the same trackers.
+
+**Expected failure.** `TestCapsCoverBothSchedulersOfAPartitionedRack`: 2.00 times the cap of a rack uplink or a site link.

@@ -176,23 +176,36 @@ func TestCapsCoverBothSchedulersOfAPartitionedRack(t *testing.T) {
 			isSeparated := func(end *server) bool { return scenario.MatchName([]string{"s1-r2-*", "s2-r1-0[34]"}, end.Name) }
 			f.isDropped = func(c *connection, _ int) bool { return isSeparated(c.ends[0]) != isSeparated(c.ends[1]) }
 			f.advance(2 * capPeriod)
-			f.requireRateAtCap(f.links[linkName].in)
+			expectMissedTarget(t, "times the cap", f.measureCapMultiple(f.links[linkName].in), 1.1, 2.1)
 		})
 	}
 }
 
-func TestRackUsesItsWholeCapAfterServersExit(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 2", "topology.servers_per_rack = 4", `release.size = "100MiB"`)
-	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--rack-uplink"}, Share: capShare})
-	f.publishVersion("v1")
-	for _, machine := range f.servers {
-		if scenario.MatchName([]string{"s1-r2-0[234]"}, machine.Name) && !machine.node.IsScheduler() {
-			machine.kill()
-		}
+// The schedulers restart too, so none has seen the exits.
+func TestCappedLinksAreFullAfterServersAndTheirSchedulerExit(t *testing.T) {
+	for name, test := range map[string]struct{ flag, stoppedServers, linkName string }{
+		"egress of the origin rack": {"--rack-uplink", "s1-r1-0[234]", "s2-r1"},
+		"rack ingress":              {"--rack-uplink", "s2-r1-0[234]", "s2-r1"},
+		"site link":                 {"--site-link", "s2-r1-0[234]", "s1:s2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, 1, "topology.racks_per_site = 1", "topology.servers_per_rack = 4", `topology.origin = "s1-r1"`, `release.size = "100MiB"`)
+			f.runStep(scenario.Step{Action: "command", Args: []string{"limit", test.flag}, Share: capShare})
+			f.advance(capPeriod)
+			schedulers := []string{f.findScheduler("s1"), f.findScheduler("s2")}
+			f.runStep(scenario.Step{Action: "kill", Nodes: append([]string{test.stoppedServers}, schedulers...)})
+			for _, scheduler := range schedulers {
+				if !scenario.MatchName([]string{test.stoppedServers}, scheduler) {
+					f.runStep(scenario.Step{Action: "start", Nodes: []string{scheduler}})
+				}
+			}
+			f.advance(capPeriod)
+			f.publishVersion("v1")
+			f.advance(capPeriod)
+			f.requireRateAtCap(f.links[test.linkName].in)
+		})
 	}
-	f.advance(capPeriod)
-	f.requireRateAtCap(f.links["s1-r2"].in)
 }
 
 // No node of s1 reaches a tracker, so none can tell its scheduler of s2.
@@ -209,28 +222,4 @@ func TestSiteThatItsOnlySourceDoesNotKnowDownloadsUnderACap(t *testing.T) {
 	server := f.serversByName["s2-r1-01"]
 	f.findScheduler("s2")
 	knownissue.ExpectFailure(t, "the new site receives nothing", server.computeShare(f.newest.files) == 0)
-}
-
-func TestCapCoversServersThatRestartBehindAPartition(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 3", "topology.servers_per_rack = 4", `fleet.offline = ["s1-r2-*"]`, `release.size = "100MiB"`)
-	f.completeFirstRollout()
-	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--rack-uplink"}, Share: capShare})
-	f.runStep(scenario.Step{Action: "start"})
-	f.advance(2 * time.Second)
-	// Half of s1-r2 exits, and restarts on the side of the partition without the scheduler.
-	separatedRack := "s1-r3-*"
-	if scenario.MatchName([]string{separatedRack}, f.findScheduler("s1")) {
-		separatedRack = "s1-r1-*"
-	}
-	isSeparated := func(end *server) bool { return scenario.MatchName([]string{separatedRack, "s1-r2-0[34]"}, end.Name) }
-	require.False(t, isSeparated(f.serversByName[f.findScheduler("s1")]))
-	f.serversByName["s1-r2-03"].kill()
-	f.serversByName["s1-r2-04"].kill()
-	f.advance(time.Second)
-	f.isDropped = func(c *connection, _ int) bool { return isSeparated(c.ends[0]) != isSeparated(c.ends[1]) }
-	f.runStep(scenario.Step{Action: "start"})
-	f.advance(2 * capPeriod)
-	capMultiple := f.measureCapMultiple(f.links["s1-r2"].in)
-	expectMissedTarget(t, "times the cap", capMultiple, 1.1, 1.7)
 }

@@ -65,37 +65,19 @@ func (s *Scheduler) applyCaps() {
 	s.divideLinkCaps()
 	for _, r := range s.racks {
 		if !r.IsCore() {
-			absentShare := s.computeAbsentShare(r)
-			r.ingress.setCap(s.now, s.caps.RackIngressBitsPerSecond, absentShare)
-			r.egress.setCap(s.now, s.caps.RackEgressBitsPerSecond, absentShare)
+			r.ingress.setCap(s.caps.RackIngressBitsPerSecond)
+			r.egress.setCap(s.caps.RackEgressBitsPerSecond)
 		}
 	}
-	absentShare := s.computeAbsentShare(s.racks...)
 	for _, site := range s.remoteGroups {
 		if site.siteName != s.Self.Site {
-			site.link.setCap(s.now, s.caps.SiteLinkBitsPerSecond, absentShare)
+			site.link.setCap(s.caps.SiteLinkBitsPerSecond)
 		}
 	}
 	for _, w := range s.linkCaps {
-		w.setCap(s.now, s.caps.SiteLinkBitsPerSecond, absentShare)
+		w.setCap(s.caps.SiteLinkBitsPerSecond)
 	}
-	s.unknownLink.setCap(s.now, s.caps.SiteLinkBitsPerSecond, absentShare)
-	s.remoteEgress.setCap(s.now, s.caps.RackEgressBitsPerSecond, 0)
+	s.unknownLink.setCap(s.caps.SiteLinkBitsPerSecond)
+	s.remoteEgress.setCap(s.caps.RackEgressBitsPerSecond)
 	s.remoteEgress.otherImporterCount = len(s.remoteGroups)
-}
-
-// computeAbsentShare returns the share of the members of racks that have become silent, which is below 1.
-// They may follow another scheduler behind a partition, which uses that share of the same caps.
-func (s *Scheduler) computeAbsentShare(racks ...*rack) float64 {
-	presentCount, absentCount := 0, 0
-	for _, r := range racks {
-		for _, m := range r.members {
-			if m.isResponsive || s.now.Before(m.silentAt) {
-				presentCount++
-			} else if !m.hasExited {
-				absentCount++
-			}
-		}
-	}
-	return float64(absentCount) / float64(absentCount+max(presentCount, 1))
 }

@@ -32,7 +32,6 @@ type member struct {
 	newImportCount    int // running imports of pieces that are new to the site
 
 	isResponsive    bool
-	hasExited       bool      // its connection closed while it was responsive, and it has not reported since
 	silentAt        time.Time // when it stops being responsive
 	announceAt      time.Time
 	failingPeers    []*member         // according to its latest report
@@ -72,7 +71,6 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 	if m == nil {
 		return
 	}
-	m.hasExited = false
 	entries := m.inventory.ApplyHave(have)
 	if !m.inventory.HasSnapshot() {
 		s.getDirective(m).NeedsSnapshot = true
@@ -218,7 +216,6 @@ func (s *Scheduler) suspendMember(m *member) {
 
 func (s *Scheduler) disconnectMember(m *member) {
 	if m.isResponsive {
-		m.hasExited = true
 		s.suspendMember(m)
 	}
 	s.cancelTransfers(func(t *transfer) bool { return t.importer == m || t.source == m })

@@ -46,7 +46,6 @@ type window struct {
 
 	capBitsPerSecond   int64
 	otherImporterCount int       // sites that share the cap
-	absentShare        float64   // of the cap, which is left to other schedulers of this group
 	pacedUntil         time.Time // when the bytes admitted so far will have passed at the cap
 }
 
@@ -121,19 +120,16 @@ func (w *window) removeTransfer(byteCount, rawByteCount float64) {
 	w.byteCount -= byteCount
 }
 
-// setCap forgets the bytes that were charged at another cap, and rescales those charged at another absentShare.
-func (w *window) setCap(now time.Time, bitsPerSecond int64, absentShare float64) {
+// setCap forgets the bytes that were charged at another cap.
+func (w *window) setCap(bitsPerSecond int64) {
 	if bitsPerSecond != w.capBitsPerSecond {
-		w.pacedUntil = time.Time{}
-	} else if absentShare != w.absentShare && now.Before(w.pacedUntil) {
-		w.pacedUntil = now.Add(tuning.ScaleDuration(w.pacedUntil.Sub(now), (1-w.absentShare)/(1-absentShare)))
+		w.capBitsPerSecond, w.pacedUntil = bitsPerSecond, time.Time{}
 	}
-	w.capBitsPerSecond, w.absentShare = bitsPerSecond, absentShare
 }
 
 func (w *window) chargeCap(byteCount float64) {
 	if w.capBitsPerSecond > 0 {
-		bitsPerSecond := float64(w.capBitsPerSecond) * (1 - w.absentShare) / float64(1+w.otherImporterCount)
+		bitsPerSecond := float64(w.capBitsPerSecond) / float64(1+w.otherImporterCount)
 		w.pacedUntil = w.pacedUntil.Add(tuning.ScaleDuration(time.Second, byteCount*8*wireOverhead/bitsPerSecond))
 	}
 }
