@@ -15,10 +15,12 @@ import (
 // the agent has stopped reading, until the last writer exits.
 //
 // kill_descendants runs first, because the end of the group orphans its children, which the restarted agent
-// could then not identify. It takes each process ID from the path, since a process chooses the name in its stat file.
+// could then not identify. It stops the group only after reading /proc, since the kernel sends SIGHUP to a stopped
+// group at the agent's exit. It takes each process ID from the path, since a process chooses the name in its stat file.
 const supervisorScript = `trap '' TERM
 kill_descendants() {
 	stats=$(LC_ALL=C command -p grep -s '' /proc/[0-9]*/stat /dev/null)
+	kill -s STOP -- "-$1"
 	set -f
 	IFS='
 '
