@@ -98,3 +98,14 @@ func TestLeaderWithoutAServerListFailsNoPlan(t *testing.T) {
 	}
 	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
 }
+
+func TestServersThatExpiredBeforeAPlanDoNotDelayIt(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 3)
+	w.makeEphemeral(10 * time.Second)
+	w.servers[2].killProcess()
+	w.servers[3].killProcess()
+	w.runFor(15 * time.Second)
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: time.Second}))
+	w.runFor(rollout.LossTimeout / 2)
+	require.Equal(t, rollout.ResultSucceeded, w.findRollout("v2").Result)
+}

@@ -19,14 +19,15 @@ type history struct {
 	// attempts has the servers that have switched to each release since the last forgetAttempts.
 	attempts map[string]map[*server]bool
 	// loadTimes has the end of each server's first successful hook.
-	loadTimes map[string]map[*server]time.Duration
-	states    map[uint64]rollout.State // by version
+	loadTimes   map[string]map[*server]time.Duration
+	states      map[uint64]rollout.State // by version
+	wasCordoned map[string]bool          // by node name
 }
 
 func newHistory() history {
 	return history{
 		plans: map[string]*record.Plan{}, attempts: map[string]map[*server]bool{},
-		loadTimes: map[string]map[*server]time.Duration{}, states: map[uint64]rollout.State{},
+		loadTimes: map[string]map[*server]time.Duration{}, states: map[uint64]rollout.State{}, wasCordoned: map[string]bool{},
 	}
 }
 
@@ -100,7 +101,7 @@ func (w *world) checkAction(source *server, action activationstate.Action) {
 	}
 }
 
-// checkStep requires that a server of each earlier step has loaded the release at least the bake duration ago.
+// checkStep requires that a server of each earlier step, if possible one that the step adds, has loaded the release at least the bake duration ago.
 func (w *world) checkStep(source *server, releaseName string) {
 	plan := w.plans[releaseName]
 	if plan == nil {
@@ -113,8 +114,12 @@ func (w *world) checkStep(source *server, releaseName string) {
 		require.Zero(w.t, stepIndex, "at %s, the bad release %s reaches %s", w.now, releaseName, source.config.Self.Name)
 	}
 	for earlierIndex := range stepIndex {
+		isAdded := func(other *server) bool { return plan.FindStepIndex(other.config.Self) == earlierIndex }
+		addsServers := slices.ContainsFunc(w.servers, func(other *server) bool {
+			return isAdded(other) && !other.isDown && !w.wasCordoned[other.config.Self.Name]
+		})
 		require.True(w.t, slices.ContainsFunc(slices.Collect(maps.Keys(w.loadTimes[releaseName])), func(other *server) bool {
-			return plan.IsInStep(other.config.Self, earlierIndex) && w.now-w.loadTimes[releaseName][other] >= plan.BakeDuration
+			return plan.IsInStep(other.config.Self, earlierIndex) && (isAdded(other) || !addsServers) && w.now-w.loadTimes[releaseName][other] >= plan.BakeDuration
 		}), "at %s, %s activates %s before the bake of step %d", w.now, source.config.Self.Name, releaseName, earlierIndex)
 	}
 }

@@ -106,3 +106,17 @@ func TestPlanKeepsItsStepAfterTheTrackersLoseTheirDisks(t *testing.T) {
 		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), name)
 	}
 }
+
+func TestCopyOfACanaryEndsNoBakeAfterTheTrackersRestart(t *testing.T) {
+	runWithTrackerFaults(t, []int{1, 2}, func(t *testing.T, w *world, injectFault func()) {
+		t.Helper()
+		w.deployUntilBaking(newRackPlan())
+		injectFault()
+		w.runFor(20 * time.Second)
+		clone := w.addServer("r1", 2, nil)
+		clone.disk, clone.isRestored = w.servers[0].disk, true
+		clone.startProcess()
+		w.runFor(20 * time.Second)
+		require.Zero(t, w.findRollout("v2").StepIndex)
+	})
+}

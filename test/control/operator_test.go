@@ -109,6 +109,9 @@ func retryHooks(next *edit) { next.HookRetryPosition = next.fleet.Position }
 func (w *world) cordonServers(names ...string) func(*edit) {
 	return func(next *edit) {
 		next.fleet.CordonedNames = record.MergeNames(names)
+		for _, name := range names {
+			w.wasCordoned[name] = true
+		}
 		w.forgetAttempts()
 	}
 }

@@ -59,7 +59,7 @@ func (h *planHistory) startPlan() {
 
 // injectRandomEvent returns once the event has ended, unless it is a fault of the release.
 func (h *planHistory) injectRandomEvent() {
-	victim, kind := h.servers[h.random.IntN(len(h.servers))], h.random.IntN(7)
+	victim, kind := h.servers[h.random.IntN(len(h.servers))], h.random.IntN(9)
 	h.t.Logf("%s: event %d of %s", h.now, kind, victim.config.Self.Name)
 	switch isIdle := victim.servedName != "" && !victim.isDown && victim.report.AwaitedPosition == (record.Position{}); {
 	case kind == 0:
@@ -92,6 +92,9 @@ func (h *planHistory) injectRandomEvent() {
 	case kind == 4 && victim.servedName == "v2" && isIdle:
 		h.faultCount++
 		victim.killProcess()
+	case kind >= 7 && victim.servedName == "v2" && isIdle:
+		victim.restartCleanly([]time.Duration{0, time.Second, 10 * time.Second}[h.random.IntN(3)], kind == 8)
+		h.runUntil(15*time.Second, h.checkProgress)
 	case kind >= 5 && victim.servedName == "v2" && isIdle:
 		h.faultCount++
 		victim.servedName = ""

@@ -46,9 +46,11 @@ type server struct {
 	// removalCause is that of isRemoved. joinPosition is that of the newest record at the first start.
 	removalCause membership.RemovalCause
 	joinPosition record.Position
-	expireAfter  time.Duration // 0 never expires
-	disk         serverDisk
-	isRestored   bool
+	// removalPosition is as in rollout.Server.
+	removalPosition record.Position
+	expireAfter     time.Duration // 0 never expires
+	disk            serverDisk
+	isRestored      bool
 
 	machine     activationstate.Machine
 	isCaughtUp  bool

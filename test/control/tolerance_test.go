@@ -128,3 +128,10 @@ func TestPowerLossOfOneServerFailsNoGoodPlan(t *testing.T) {
 	w.schedule(rebootTime, w.servers[0].startProcess)
 	knownissue.ExpectFailure(t, "a power loss during the bake rolls back a good release", w.waitForResult("v2") == rollout.ResultRolledBack)
 }
+
+func TestPlanFailsOnMostOfTheServersThatAStepAdds(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 3, 1), newRackPlan()
+	plan.MaxFailureCount, w.defects["v2"] = 1, defect{kind: defectFailsHook, serverName: "r1-0"}
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+}

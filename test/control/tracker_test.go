@@ -45,7 +45,7 @@ func (d trackerDisk) clone() trackerDisk {
 type session struct {
 	report                                 rollout.Report
 	startCount                             int
-	isOpen, hasDeparted                    bool
+	isOpen, hasDeparted, followsCleanExit  bool
 	receivedAt, healthySince, awaitedSince time.Duration
 }
 
@@ -141,11 +141,17 @@ func (t *tracker) listServers(listeningTime time.Duration) (servers []rollout.Se
 		if source.expireAfter > 0 && silentTime >= source.expireAfter && !source.isRemoved {
 			source.isRemoved, source.removalCause = true, membership.RemovalExpired
 		}
+		if !source.isRemoved {
+			source.removalPosition = record.Position{}
+		} else if source.removalPosition == (record.Position{}) {
+			source.removalPosition = t.newest.GetState().Position
+		}
 		isRetained := source.removalCause >= membership.RemovalDeparted && last.startCount > 0 && now-last.receivedAt < rollout.LossTimeout
 		if !source.isRemoved || isRetained {
 			servers = append(servers, rollout.Server{
 				Member: source.config.Self, Report: last.report, HasReport: hasReport, HasDeparted: last.hasDeparted,
 				HasLeft: source.isRemoved && source.removalCause == membership.RemovalDeparted, JoinPosition: source.joinPosition,
+				FollowsCleanExit: last.followsCleanExit, RemovalPosition: source.removalPosition,
 				IsReachable: last.isOpen && now-last.receivedAt < sessionTimeout,
 				SilentTime:  silentTime, HealthyTime: last.receivedAt - last.healthySince, RequestTime: now - last.awaitedSince,
 			})
@@ -159,6 +165,9 @@ func (t *tracker) receiveReport(source *server, next session) {
 	next.receivedAt, next.healthySince = t.world.now, t.world.now
 	if last.startCount == next.startCount && last.report.IsHealthy() && next.report.IsHealthy() && last.report.RunningPosition == next.report.RunningPosition {
 		next.healthySince = last.healthySince
+	}
+	if next.followsCleanExit = last.hasDeparted; last.startCount == next.startCount {
+		next.followsCleanExit = last.followsCleanExit
 	}
 	if next.awaitedSince = t.world.now; last.report.AwaitedPosition == next.report.AwaitedPosition {
 		next.awaitedSince = last.awaitedSince

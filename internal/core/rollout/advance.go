@@ -61,6 +61,7 @@ type pass struct {
 	lacksServers bool
 	servers      []*Server
 	byName       map[string]*Server
+	leftServers  []*Server                       // those of Input.Servers that servers omits after their clean exit
 	racks        map[topology.Location][]*Server // without the servers that are known to have no hooks
 }
 
@@ -73,6 +74,7 @@ func newPass(controlled Channel, name string, input Input) *pass {
 	for index := range servers {
 		server := &servers[index]
 		if server.HasLeft && !controlled.hasGrantedEntry(server.Name) {
+			p.leftServers = append(p.leftServers, server)
 			continue
 		}
 		if p.servers, p.byName[server.Name] = append(p.servers, server), server; server.Report.HasHooks() || !server.HasReport {

@@ -107,16 +107,15 @@ func (p *pass) deriveEntry(rollout *Rollout, server *Server, isOpen bool, previo
 		entry.Phase, entry.IsExempt = PhaseGranted, isExempt(rollout, server)
 	case server.IsReachable && server.Report.RunningPosition == rollout.Position && server.Report.IsLoaded &&
 		(isOpen || server.Report.Health == HealthUnhealthy && p.isUnproven(rollout)):
-		entry.Phase = PhaseObserved
+		entry.Phase, entry.IsLate = PhaseObserved, false
 	case !isOpen:
 	case server.IsReachable && p.mayHaveLostFailure(rollout, server, previous):
 		entry.Phase, entry.HasLostDisk = PhaseUnknown, true
 	case server.IsReachable:
-	case (p.input.IsNewCluster || rollout.PredatesCluster && !server.HasReport) && !server.hasPassed(rollout.Position) &&
-		(!entry.IsCanary || p.channel.SelectRelease(server.Member) == p.channel.Staged):
+	case p.mayHaveEarlierGrant(rollout, server) && (!entry.IsCanary || p.channel.SelectRelease(server.Member) == p.channel.Staged):
 		entry.Phase = PhaseUnknown
 	default:
-		entry.Phase, entry.Labels = PhaseAbsent, server.Labels
+		entry.Phase = PhaseAbsent
 	}
 	return entry
 }
@@ -132,7 +131,15 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	} else if entry.Phase == PhaseGranted && server.Report.RunningPosition == rollout.Position && server.Report.IsHealthy() && server.HasDeparted {
 		entry.Phase = PhaseObserved // The report of the result has directly preceded the exit.
 	}
+	if entry.Labels = ""; entry.Phase != 0 && entry.Phase != PhaseConfirmed && !entry.IsExempt || entry.Cause != "" {
+		entry.Labels = server.Labels
+	}
 	switch {
+	case entry.Phase == PhaseAbsent && p.hasLeftBeforeRollout(server):
+		return Entry{}
+	case server.HasDeparted && entry.Phase == PhaseGranted && p.isTrusted(rollout): // A good release has not caused the exit.
+		entry.Presence = PresenceReporting
+		return revokeGrant(entry)
 	case server.IsReachable, !entry.isMonitored():
 		entry.Presence = PresenceReporting
 	case server.HasDeparted && entry.Phase == PhaseObserved:
@@ -169,6 +176,8 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 		}
 	case p.fleet.IsCordoned(server.Name):
 		entry.HadRelease = false
+	case entry.Cause == "" && hasReturnedWithEarlierDisk(rollout, server, entry) && server.FollowsCleanExit && (entry.Phase == PhaseObserved || p.isTrusted(rollout)):
+		entry.HadRelease = false
 	case entry.Cause == "" && hasReturnedWithEarlierDisk(rollout, server, entry):
 		entry.Cause, entry.RecordPosition = "the server went silent, and returned with an earlier or empty disk", p.fleet.Position
 	case !isRunning, entry.Phase == PhaseExcused, entry.Cause != "" && !entry.IsRetry:
@@ -192,6 +201,9 @@ func truncateCause(cause string) string {
 // applySuccess applies the report of a reachable server.
 func (p *pass) applySuccess(rollout *Rollout, server *Server, entry Entry) Entry {
 	isHealthy := server.isHealthyOn(rollout.Position)
+	if isHealthy && entry.Phase == PhaseObserved && !entry.IsExempt && !p.fleet.IsCordoned(server.Name) {
+		entry.HadRelease = true
+	}
 	if isHealthy && entry.Phase == PhaseFailed && entry.IsSelfGranted { // An agent that predates the controller has repeated its hook.
 		entry.Phase, entry.IsRetry = PhaseGranted, true
 	}

@@ -101,6 +101,7 @@ func (p *pass) grantActivation(rollout *Rollout, server *Server) {
 	} else if entry.Phase == PhaseFailed && server.Report.IsRetryAfterRepair {
 		entry.IsRetry = true // Its Cause, and so any halt, stands until the hook succeeds.
 	}
+	entry.Labels = server.Labels
 	entry.IsSelfGranted, entry.HadRelease, entry.HasSwitched = false, server.Report.RunningName != "", false
 	entry.Phase, entry.IsExempt = PhaseGranted, entry.IsExempt && entry.Phase != PhaseObserved || isExempt(rollout, server)
 	for _, other := range p.Rollouts {

@@ -157,21 +157,34 @@ func (p *pass) exceedsFleetLimit(rollout *Rollout, failures []Failure) bool {
 	return maxCount > 0 && len(racks) >= max(maxCount, 2)
 }
 
-// exceedsPlanLimit reports whether failures are more than the plan of rollout tolerates, or are most of its current step.
+// exceedsPlanLimit reports whether failures are more than the plan of rollout tolerates, or are
+// most of its current step, or of the servers that this step adds to the earlier ones.
 func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 	plan := p.channel.GetPlan()
-	serverCount := countFunc(p.servers, func(server *Server) bool {
-		return plan.IsInStep(server.Member, rollout.StepIndex) && !p.fleet.IsCordoned(server.Name)
-	})
-	failedCount := countFunc(failures, func(failure Failure) bool {
-		member := topology.Member{Location: failure.Location, Name: failure.NodeName}
-		if server := p.byName[failure.NodeName]; server != nil {
-			member.Labels = server.Labels
-			return plan.IsInStep(member, rollout.StepIndex)
+	if len(failures) > p.getToleratedCount(plan) {
+		return true
+	}
+	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.
+	members := map[string]topology.Member{}
+	for name, entry := range rollout.Entries {
+		if entry.Phase == PhaseObserved && !entry.isFailure() || !p.fleet.IsCordoned(name) {
+			members[name] = entry.toMember(name)
 		}
-		return plan.MayBeInStep(member, rollout.StepIndex)
-	})
-	return len(failures) > p.getToleratedCount(plan) || 2*failedCount > serverCount
+	}
+	for _, failure := range failures {
+		members[failure.NodeName] = failure.toMember(failure.NodeName)
+	}
+	for _, server := range p.servers {
+		if _, isCounted := members[server.Name]; isCounted || !p.fleet.IsCordoned(server.Name) {
+			members[server.Name] = server.Member
+		}
+	}
+	hasMostlyFailed := func(isSelected func(topology.Member) bool) bool {
+		failedCount := countFunc(failures, func(failure Failure) bool { return isSelected(members[failure.NodeName]) })
+		return failedCount > 0 && 2*failedCount > countFunc(slices.Collect(maps.Values(members)), isSelected)
+	}
+	return hasMostlyFailed(func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) }) ||
+		rollout.Result == ResultNone && hasMostlyFailed(func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex })
 }
 
 func (p *pass) getToleratedCount(plan *record.Plan) int {

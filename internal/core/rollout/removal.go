@@ -18,6 +18,10 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 		return Entry{}
 	case entry.Cause != "":
 		entry.Phase, entry.Presence, entry.IsRetry = PhaseFailed, PresenceReporting, false
+	case entry.Phase == PhaseGranted && cause == membership.RemovalDeparted && p.isTrusted(rollout):
+		return Entry{}
+	case entry.Phase == PhaseObserved && hasLeftCleanly && p.isInRunningPlan(p.channel, rollout.Position):
+		entry.Presence, entry.HadRelease = PresenceDeparted, false // It still counts among the servers of its step.
 	case entry.isMonitored() && !hasLeftCleanly:
 		if entry.Presence = max(entry.Presence, PresenceSilent); cause == membership.RemovalRequested || p.input.ListeningTime >= LossTimeout {
 			entry.Presence = PresenceLost

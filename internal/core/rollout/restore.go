@@ -28,7 +28,7 @@ func (p *pass) restorePlan() {
 	if continued != nil {
 		rollout.StepIndex = max(rollout.StepIndex, continued.StepIndex)
 	}
-	if rollout.PredatesCluster || p.input.IsNewCluster {
+	if rollout.LacksHistory {
 		p.restoreStep(rollout, plan)
 	}
 }
@@ -42,7 +42,8 @@ func (p *pass) restoreStep(rollout *Rollout, plan *record.Plan) {
 	}
 	reachedIndex := 0
 	for _, server := range p.servers {
-		if hasAttempted(server) && rollout.Entries[server.Name].Phase <= PhaseUnknown {
+		// A server that joins later may have a copy of another's disk.
+		if phase := rollout.Entries[server.Name].Phase; hasAttempted(server) && (phase == PhaseUnknown || phase == 0 && (p.input.IsNewCluster || p.isEarlyMember(server))) {
 			reachedIndex = max(reachedIndex, plan.FindStepIndex(server.Member))
 		}
 	}
@@ -54,6 +55,19 @@ func (p *pass) restoreStep(rollout *Rollout, plan *record.Plan) {
 			return
 		}
 	}
+}
+
+// isEarlyMember reports whether the leader has found server while its list of servers was still incomplete.
+func (p *pass) isEarlyMember(server *Server) bool {
+	return server.JoinPosition == record.Position{} && p.input.ListeningTime < LossTimeout
+}
+
+// mayHaveEarlierGrant reports whether an earlier cluster may have granted server, which is unreachable and has no entry.
+func (p *pass) mayHaveEarlierGrant(rollout *Rollout, server *Server) bool {
+	plan := findPlan(p.channel, rollout.Position)
+	isStepKnown := plan != nil && !rollout.LacksHistory && p.channel.Active.ContinuedPosition == record.Position{}
+	return (p.input.IsNewCluster || rollout.PredatesCluster && !server.HasReport) && !server.hasPassed(rollout.Position) &&
+		(!isStepKnown || plan.FindStepIndex(server.Member) <= rollout.StepIndex)
 }
 
 // awaitsLostProgress reports whether the trackers have lost the state of the plan of rollout, and unheard servers may show that

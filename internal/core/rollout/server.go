@@ -78,6 +78,10 @@ type Server struct {
 	HasReport, IsReachable bool
 	// HasDeparted is set after a clean exit, and HasLeft if that has removed the name from the fleet.
 	HasDeparted, HasLeft bool
+	// FollowsCleanExit is set if the process before the one that has made Report announced its exit.
+	FollowsCleanExit bool
+	// RemovalPosition is that of the newest record when the leader saw the name leave the fleet, or zero.
+	RemovalPosition record.Position
 	// JoinPosition is that of the newest record when the leader saw the server join the fleet, or zero.
 	JoinPosition record.Position
 	// SilentTime is how long a tracker has listened without receiving a report.

@@ -69,14 +69,19 @@ type Entry struct {
 	IsExempt bool
 	// IsRetry is set while the grant follows a retry-hook or a repair, or is self-granted and follows a silence. Its success clears Cause.
 	IsRetry bool
-	// HadRelease is set if the server had a release at its grant, and HasSwitched once it has reported the switch. They reveal a lost disk.
+	// HadRelease is set if the server has had a release since its grant and its last clean exit, and HasSwitched once it
+	// has reported the switch. They reveal a lost disk.
 	HadRelease, HasSwitched bool
 	// HasLostDisk is set in PhaseUnknown if the server has reported an empty disk to a rollout that LacksHistory.
 	HasLostDisk bool
-	// Labels is set in PhaseAbsent, so that an expired server still counts in its step.
+	// Labels lets a removed server count in its step. It is empty once the server can fail no plan.
 	Labels topology.Labels
 	// IsSelfGranted is set if an agent that predates the controller has started the activation. After its upgrade, it needs a slot to continue.
 	IsSelfGranted bool
+}
+
+func (e Entry) toMember(nodeName string) topology.Member {
+	return topology.Member{Location: e.Location, Name: nodeName, Labels: e.Labels}
 }
 
 // hasGrant reports whether the controller permits the server to activate.

@@ -61,9 +61,10 @@ func (p *pass) toleratesFailures(rollout *Rollout) bool {
 }
 
 func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts) {
-	hasPlan, bakedCount := p.channel.GetPlan() != nil, 0
+	hasPlan, lastBakedIndex := p.channel.GetPlan() != nil, -1
 	for _, server := range p.servers {
-		if plan.FindStepIndex(server.Member) > rollout.StepIndex || p.fleet.IsCordoned(server.Name) {
+		stepIndex := plan.FindStepIndex(server.Member)
+		if stepIndex > rollout.StepIndex || !p.isCountedInSteps(server) {
 			continue
 		}
 		entry, own := p.getEffectiveEntry(rollout, server.Name), &stepCounts{}
@@ -78,7 +79,7 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 			if own.healthy++; (server.HealthyTime < plan.BakeDuration || server.Report.Health == HealthFailing) && !isLate {
 				counts.baking++
 			} else if server.HealthyTime >= plan.BakeDuration && own == &counts {
-				bakedCount++
+				lastBakedIndex = max(lastBakedIndex, stepIndex)
 			}
 		case entry.Phase == PhaseConfirmed && (!server.IsReachable || server.hasPassed(rollout.Position)) && !hasPlan:
 			own.healthy++
@@ -94,24 +95,58 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		}
 	}
 	counts.absent += countFunc(p.listExpiredMembers(rollout), func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) })
-	if hasPlan && bakedCount == 0 && counts.healthy > 0 {
-		counts.baking++ // Only late servers remain.
+	if hasPlan && counts.healthy > 0 && p.lacksBakedServer(rollout, plan, lastBakedIndex) {
+		counts.baking++
 	}
 	return counts
+}
+
+// lacksBakedServer reports whether only late servers, or those of earlier steps, would end the bake of the current step.
+// lastBakedIndex is the highest step that adds one of its servers with a whole bake, or -1.
+func (p *pass) lacksBakedServer(rollout *Rollout, plan *record.Plan, lastBakedIndex int) bool {
+	return lastBakedIndex < 0 || lastBakedIndex < rollout.StepIndex && plan.BakeDuration > 0 && p.expectsAddedServer(rollout, plan)
+}
+
+func (p *pass) isCountedInSteps(server *Server) bool {
+	return !p.fleet.IsCordoned(server.Name) && !p.hasLeftBeforeRollout(server)
+}
+
+// expectsAddedServer reports whether one of the servers that the current step of plan adds may yet finish a bake.
+// One that has left cleanly may be restarting, or may get a replacement, for LossTimeout.
+func (p *pass) expectsAddedServer(rollout *Rollout, plan *record.Plan) bool {
+	isAdded := func(member topology.Member) bool {
+		return plan.FindStepIndex(member) == rollout.StepIndex && !p.fleet.IsCordoned(member.Name)
+	}
+	for name, entry := range rollout.Entries { // A new leader lacks p.leftServers.
+		if entry.Presence == PresenceDeparted && p.byName[name] == nil && p.input.ListeningTime < LossTimeout && isAdded(entry.toMember(name)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(slices.Concat(p.servers, p.leftServers), func(server *Server) bool {
+		entry := p.getEffectiveEntry(rollout, server.Name)
+		return isAdded(server.Member) && !p.hasLeftBeforeRollout(server) && !entry.isFailure() && entry.Phase != PhaseExcused && !server.hasPassed(rollout.Position)
+	})
+}
+
+// hasLeftBeforeRollout reports whether server has left the fleet before the command that selected the active release.
+func (p *pass) hasLeftBeforeRollout(server *Server) bool {
+	active := p.channel.Active
+	return active != nil && !server.IsReachable && server.RemovalPosition != record.Position{} &&
+		(server.RemovalPosition.Compare(active.Position) < 0 || server.RemovalPosition.Compare(active.SelectedPosition) < 0)
 }
 
 // listExpiredMembers returns the uncordoned servers that have expired before their turn in a plan, in no defined order.
 func (p *pass) listExpiredMembers(rollout *Rollout) (members []topology.Member) {
 	for name, entry := range rollout.Entries {
 		if entry.Phase == PhaseAbsent && p.byName[name] == nil && !p.fleet.IsCordoned(name) {
-			members = append(members, topology.Member{Location: entry.Location, Name: name, Labels: entry.Labels})
+			members = append(members, entry.toMember(name))
 		}
 	}
 	return members
 }
 
-// countMissingAddedServers returns the servers that are down, less the healthy ones, among those that the
-// current step of a plan adds to the earlier steps. It omits the failed and the excused ones.
+// countMissingAddedServers returns the servers that are down or have failed, less the healthy ones, among
+// those that the current step of a plan adds to the earlier steps. It omits the excused ones.
 func (p *pass) countMissingAddedServers(rollout *Rollout) int {
 	plan := p.channel.GetPlan()
 	if plan == nil {
@@ -121,7 +156,9 @@ func (p *pass) countMissingAddedServers(rollout *Rollout) int {
 	count := countFunc(p.listExpiredMembers(rollout), isAdded)
 	for _, server := range p.servers {
 		switch entry := p.getEffectiveEntry(rollout, server.Name); {
-		case !isAdded(server.Member), p.fleet.IsCordoned(server.Name), entry.isFailure(), entry.Phase == PhaseExcused:
+		case !isAdded(server.Member), !p.isCountedInSteps(server), entry.Phase == PhaseExcused:
+		case entry.isFailure():
+			count++
 		case server.isHealthyOn(rollout.Position):
 			count--
 		case server.isAbsent():

@@ -41,14 +41,6 @@ func (p *Plan) IsInStep(member topology.Member, stepIndex int) bool {
 	return stepIndex >= len(p.Steps) || matchesAny(p.Steps[stepIndex], member)
 }
 
-// MayBeInStep is IsInStep for a member whose labels are unknown.
-func (p *Plan) MayBeInStep(member topology.Member, stepIndex int) bool {
-	return stepIndex >= len(p.Steps) || slices.ContainsFunc(p.Steps[stepIndex], func(selector Selector) bool {
-		member.Labels = selector.Labels
-		return selector.Matches(member)
-	})
-}
-
 // FindStepIndex returns the index of the first step to which member belongs.
 func (p *Plan) FindStepIndex(member topology.Member) (stepIndex int) {
 	for !p.IsInStep(member, stepIndex) {

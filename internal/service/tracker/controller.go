@@ -39,6 +39,7 @@ type controller struct {
 	// relayedReports holds, by node name, the reports that the leader has from other members.
 	relayedReports map[string]*relayedReport
 	reportOrder    reportOrder
+	cleanExits     cleanExits
 	// listed holds the servers of the last pass, by name.
 	listed    map[string]*listedServer
 	passCount uint64

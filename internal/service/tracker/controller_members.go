@@ -18,9 +18,9 @@ type listedServer struct {
 	status      *report           // never nil
 	isReachable bool
 	// removalCause is that of the tombstone, if there is one.
-	removalCause membership.RemovalCause
-	joinPosition record.Position // as in rollout.Server
-	passNumber   uint64          // of the last pass that has found an entry
+	removalCause                  membership.RemovalCause
+	joinPosition, removalPosition record.Position // as in rollout.Server
+	passNumber                    uint64          // of the last pass that has found an entry
 }
 
 // listKnownServers returns the servers of the membership and of the other members' answers, and then the
@@ -42,6 +42,7 @@ func (t *Tracker) listKnownServers(now time.Time, listeningTime time.Duration) [
 			}
 		}
 		listed.member, listed.removalCause, listed.passNumber = member, membership.RemovalUnknown, t.controller.passCount
+		listed.removalPosition = record.Position{}
 		t.updateListedReport(listed, now)
 		servers = append(servers, listed)
 	}
@@ -64,6 +65,7 @@ func (t *Tracker) listRemovedServers(now time.Time) (servers []*listedServer) {
 		}
 		t.updateListedReport(listed, now)
 		listed.removalCause = cmp.Or(t.findRemovalCause(name), listed.removalCause)
+		listed.removalPosition = cmp.Or(listed.removalPosition, t.ledger.GetNewest().GetState().Position)
 		if listed.isReachable || listed.removalCause != membership.RemovalRequested && now.Sub(listed.status.receivedAt) < rollout.LossTimeout {
 			servers = append(servers, listed)
 		} else {

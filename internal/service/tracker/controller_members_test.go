@@ -110,3 +110,22 @@ func TestStaleFollowerAddsNoServerWhoseTombstoneIsCompacted(t *testing.T) {
 		require.Empty(t, leader.controller.relayedReports)
 	})
 }
+
+func TestOnlyTheNextProcessFollowsACleanExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader, follower := newFixture(t), newFixture(t)
+		first := newEphemeralNode("pod")
+		follower.connect(first)
+		follower.advance(minCatchUpTime)
+		follower.depart(first)
+		for _, expected := range []bool{true, false} {
+			next := newEphemeralNode("pod")
+			follower.connect(next)
+			follower.advance(reconcileInterval)
+			leader.relayFrom(follower, "pod")
+			require.Equal(t, expected, follower.getOnlyControlledServer(follower.startedAt).FollowsCleanExit)
+			require.Equal(t, expected, leader.getOnlyControlledServer(leader.startedAt).FollowsCleanExit)
+			follower.disconnect(next)
+		}
+	})
+}

@@ -110,6 +110,7 @@ func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.Relay
 		status := &trackerpb.NodeStatus{
 			Member: entry, Details: &trackerpb.Details{Channels: known.lastReport.details.GetChannels()},
 			SilentMilliseconds: t.measureSilence(known.lastReport, now).Milliseconds(), InstanceId: known.lastReport.instanceID,
+			FollowsCleanExit: known.lastReport.followsCleanExit,
 		}
 		for _, activation := range known.lastReport.activations {
 			status.HealthyMilliseconds = append(status.HealthyMilliseconds, known.lastReport.measureHealthyTime(activation).Milliseconds())
@@ -140,7 +141,7 @@ func (t *Tracker) storeRelayedReports(statuses []*trackerpb.NodeStatus) {
 			continue
 		}
 		relayed := &report{instanceID: status.GetInstanceId(), details: status.GetDetails(), receivedAt: now.Add(-time.Duration(status.GetSilentMilliseconds()) * time.Millisecond)}
-		relayed.activations = decodeActivations(relayed.details, stored.report.activations, relayed.receivedAt)
+		relayed.activations, relayed.followsCleanExit = decodeActivations(relayed.details, stored.report.activations, relayed.receivedAt), status.GetFollowsCleanExit()
 		for index, milliseconds := range status.GetHealthyMilliseconds() {
 			if index < len(relayed.activations) && relayed.activations[index].IsHealthy() {
 				relayed.activations[index].healthySince = relayed.receivedAt.Add(-time.Duration(milliseconds) * time.Millisecond)

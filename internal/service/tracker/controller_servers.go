@@ -92,7 +92,7 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 		server := rollout.Server{
 			Member: member.ToTopologyMember(), HasReport: status.details != nil, IsReachable: isReachable,
 			HasDeparted: member.GetHasDeparted() && !isReachable || hasLeft, HasLeft: hasLeft, JoinPosition: listed.joinPosition,
-			SilentTime: min(t.measureSilence(status, now), listeningTime),
+			SilentTime: min(t.measureSilence(status, now), listeningTime), FollowsCleanExit: status.followsCleanExit, RemovalPosition: listed.removalPosition,
 		}
 		for _, activation := range t.listActivations(member, status) {
 			server.Report, server.HealthyTime, server.RequestTime = activation.Report, status.measureHealthyTime(activation), activation.measureRequestTime(now)

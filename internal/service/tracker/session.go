@@ -182,6 +182,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 		// A reconnection does not restart a bake.
 		opened.report.activations = omitHealthyTime(known.lastReport.activations, now.Sub(known.lastReport.receivedAt))
 	}
+	t.controller.cleanExits.recordStart(opened)
 	if err := t.applyReport(opened, message, now); err != nil {
 		return nil, err
 	}
