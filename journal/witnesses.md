@@ -22,21 +22,24 @@ A record names up to 32 origins and 32 ordinary servers as voters, and up to fiv
 
 | A record is confirmed by | A process resumes from |
 |---|---|
-| Half of the servers, or an origin | Every origin, and more than half of the servers |
+| An origin, or half of the servers | Every origin, and more than half of the servers |
+| An origin, or a witness | Every origin and every witness |
 | A server, unless all have exited | Every server, if one is *continuous* |
 | A witness, unless all have exited | Every witness, if one is continuous |
 
-A confirmation needs all three conditions on the left. A resumption needs one on the right, which intersects the condition beside it; or else an answer from every voter.
+A confirmation needs all four conditions on the left. A resumption needs one on the right, which intersects the condition beside it; or else an answer from every voter and, if one has lost its disk, from every other ordinary node.
 A process is continuous once it has caught up. One that has exited is not continuous again before it has the record. An exit is an announced departure, or a closed connection and a refused dial.
 A process that leaves an accepted connection unread for 3 s counts too, since it detects such a suspension itself, and stops being continuous.
+A firewall or a proxy can [feign both](bugs/firewall-feigned-exits-and-lost-a-command.md), so emptied trackers use only the first two rows.
 
 Answers count only from intact disks, and only a working group ends the loss of a disk. For emptied trackers, servers count only if they are continuous, which covers [a server's undetected snapshot](bugs/restored-server-counted-as-intact.md).
 
 New voters take over as in a joint consensus. Nothing is confirmed, and the voters do not change again, until a quorum of the previous ones has stored the change. So whatever record a process holds, its voters show any confirmed descendant.
+The command then [drops the previous voters](bugs/restarted-tracker-awaited-previous-voters.md) in a second record.
 A tracker proposes no change that the reachable voters could not confirm, since that would freeze a set that may never return. `remove-node` and `trackers recover` drop voters on the operator's word.
 
 `TestResumptionFindsEveryConfirmedRecord` checks all 126 fleets of five origins, servers, witnesses and nodes that have joined. Each node has stored the record, has exited or runs without it, and later is absent, emptied, restarted or continuous.
-It covers emptied trackers, trackers on a snapshot and restarted servers. It takes 2 s, since it enumerates both sides separately and compares bit sets.
+It covers emptied trackers, for which every exit may be false, trackers on a snapshot and restarted servers. It takes 2 s, since it enumerates both sides separately and compares bit sets.
 
 ## What is traded
 
@@ -48,7 +51,7 @@ It covers emptied trackers, trackers on a snapshot and restarted servers. It tak
 | Most trackers restart while an origin and a server are both down, and one of them is a witness | Resumed | They wait |
 | Most trackers restart after most servers have shut down cleanly, without a command since | Resumed | They wait |
 | A server restarts without a tracker and an origin, and another server is down or emptied, or none has kept running | Activated | It downloads, and waits |
-| Emptied trackers, a dead origin, and every server has kept running | Waited | They resume |
+| Every origin and every witness is stopped, and half of the servers run | Exit code 0 | `unknown` |
 
 ## What no system can do
 
@@ -57,6 +60,10 @@ Each limit is a pair of executions in which the running processes have equal dis
 **A snapshot of a tracker, after an origin alone has confirmed a command.** Every server is stopped at record 1. In the first execution the origin is lost, and the tracker and the servers start: they must resume.
 In the second, the tracker's disk is copied, the origin confirms record 2, as it must while the servers are down, and is lost; and the copy starts.
 So trackers that have detected no loss also resume from every server (`TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed`). A fleet of only ephemeral servers confirms every command that way.
+
+**A restarted server behind a rejecting firewall.** In the first execution the trackers and the origin are killed, and one server restarts: it must finish the rollout with the others.
+In the second, a firewall resets every connection between the servers and the rest. The tracker sees what it sees if all servers are killed, and the origin confirms a rollback. The servers see the first execution.
+So the restarted one activates the withdrawn release, as the running ones do (`TestRestartedServerFindsARecordBehindARejectingFirewall`). Either a command while every server is killed, or that catch-up, would have to go.
 
 **Two working groups.** An origin with one server, and half of the servers without it, must each be able to confirm. So the nodes cannot arbitrate between two groups, and only resumption keeps a second from forming.
 A replaced sole tracker that is left running still believes that it leads. A node that returns to it says that another process has answered meanwhile, and it then resumes as after a restart.

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,40 @@ func TestRemovalOfANodeSurvivesTheTrackersDisk(t *testing.T) {
 	require.Len(t, f.getStatus().Servers, 2)
 }
 
+func TestRestartedTrackerDoesNotAwaitPreviousVoters(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 1})
+	for range 3 {
+		f.addPeer(&f.agents, "agent", 0, "--rack", "r1")
+	}
+	startNodes(f.agents[1:]...)
+	f.waitUntilRegistered()
+	killNodes(f.agents[0])
+	f.runCommand(0, "pause").RequireSuccess(t)
+	killNodes(f.origins[0], f.trackers[0])
+	startNodes(f.trackers[0], f.origins[0])
+	f.waitUntilReachable(f.agents[1])
+	// The listener closes each connection, as a proxy does, so the first server no longer counts as exited.
+	listener, err := net.Listen("tcp", f.agents[0].address)
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+	f.runCommand(0, "resume").RequireSuccess(t)
+}
+
+func TestRemovalOfTheLastVoterIsNotConfirmedByEphemeralServers(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, layout{siteCount: 1, trackerCount: 1, originCount: 1})
+	f.addPeer(&f.agents, "agent", 0, "--rack", "r1", "--ephemeral")
+	f.startWithFirstRelease()
+	killNodes(f.origins...)
+	requireUnknown(t, f.runCommand(0, "remove-node", "origin-0", "--json"), "start an origin")
+}
+
 func TestTrackerWithoutARecordDoesNotStandForTheGroup(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, threeTrackers)
@@ -123,15 +158,15 @@ func TestReplacedTrackerResumesAfterMostServersHaveDeparted(t *testing.T) {
 func TestReplacedTrackerNamesADeadOriginAndWaitsForARecovery(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
-	killNodes(f.origins[0], f.agents[0], f.trackers[0])
+	killNodes(f.origins[0], f.trackers[0])
 	rebuildNodes(f.trackers...)
-	f.waitForStatus("have not answered: origin-0, agent-0;")
+	f.waitForStatus("have not answered: origin-0;")
 	withoutAuthority := f.copyCredentials()
 	require.NoError(t, os.RemoveAll(filepath.Join(withoutAuthority[1], "authority.key")))
 	requireRefused(t, f.runCommand(0, append([]string{"trackers", "recover"}, withoutAuthority...)...), "has lost its disk needs --authority-key")
 	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
 	f.runCommand(0, "resume").RequireSuccess(t)
-	startNodes(f.origins[0], f.agents[0])
+	startNodes(f.origins...)
 	f.requireFinal("v1")
 }
 

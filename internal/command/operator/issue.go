@@ -30,6 +30,9 @@ const (
 // errConflict reports that another record has taken the position of a submitted one.
 var errConflict = errors.New("another command has committed a record first")
 
+// errVotersReplaced reports that a later record has completed a change of the voters.
+var errVotersReplaced = errors.New("another command has replaced the voters")
+
 // stateChange turns next, a copy of the newest state at the next position, into the
 // desired state, and sets its Action. It is called again after each conflict.
 type stateChange func(next *record.State) error
@@ -54,7 +57,7 @@ func (o *Operator) readChannel(state record.State) *channelEdit {
 // has its effect. Unless an error wraps ErrOutcomeUnknown, change has had no effect.
 // It commits a record even if change has no effect, which ends every earlier command of unknown outcome.
 func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record.Record, error) {
-	return o.extendHistory(ctx, trackerclient.HeadOptions{}, func(head *trackerclient.Head) (*submission, error) {
+	committed, err := o.extendHistory(ctx, trackerclient.HeadOptions{}, func(head *trackerclient.Head) (*submission, error) {
 		child, err := o.signChange(ctx, head.Newest, o.applyProposals(head, change))
 		prepared := &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}
 		if child.IsProvisional() {
@@ -62,6 +65,31 @@ func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record
 		}
 		return prepared, err
 	})
+	if err == nil {
+		o.clearPreviousVoters(ctx, committed)
+	}
+	return committed, err
+}
+
+// clearPreviousVoters commits a record which states that the change of voters in confirmed is complete. Only the tracker that
+// has confirmed it knows that otherwise, until it restarts. The command has succeeded, so a failure is only a warning.
+func (o *Operator) clearPreviousVoters(ctx context.Context, confirmed *record.Record) {
+	if !o.credentials.IsOperator() || confirmed.IsProvisional() || !witness.HasStricterPreviousVoters(confirmed.State) {
+		return
+	}
+	_, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
+		if head.Newest.GetState().VotersPosition != confirmed.State.VotersPosition {
+			return nil, errVotersReplaced
+		}
+		child, err := o.signChange(ctx, head.Newest, func(next *record.State) error {
+			next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Position{}
+			return keepState(next)
+		})
+		return &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}, err
+	})
+	if err != nil && !errors.Is(err, errVotersReplaced) {
+		o.progress.warnf("the command is confirmed, but a restarted tracker may await the previous voters until an operator's next command: %v", err)
+	}
 }
 
 // submission is a signed record with the call that commits it.

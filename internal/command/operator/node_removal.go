@@ -58,7 +58,7 @@ func (o *Operator) RemoveNodes(ctx context.Context, names []string) error {
 
 // commitRemoval commits a record that states batch, which is part of names. The operator's word that they are gone replaces their votes.
 func (o *Operator) commitRemoval(ctx context.Context, batch, names []string) error {
-	_, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
+	committed, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
 		child, err := o.signChange(ctx, head.Newest, func(next *record.State) error {
 			next.Action, next.RemovedNames = record.ActionRemoveNode, batch
 			if next.Voters = next.Voters.OmitNames(names); next.Voters.IsEmpty() || head.CanReplaceVoters {
@@ -68,10 +68,13 @@ func (o *Operator) commitRemoval(ctx context.Context, batch, names []string) err
 			return nil
 		})
 		prepared := &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}
-		if child.GetState().Voters.IsEmpty() { // The last node can be removed too.
+		if head.ServerCount+len(head.Origins) == 0 { // The last node can be removed too.
 			prepared.submit = o.trackers.SubmitWithoutQuorum
 		}
 		return prepared, err
 	})
+	if err == nil {
+		o.clearPreviousVoters(ctx, committed)
+	}
 	return err
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"slices"
 
 	"rackswarm/internal/format/record"
@@ -14,14 +15,7 @@ func keepRestrictions(next *record.State, selected *record.Record, heads, record
 		if head == selected || head.Signer.Generation < selected.Signer.Generation || !head.SharesAncestryWith(selected) {
 			continue
 		}
-		// Without the record at the fork, an older one makes more restrictions look new.
-		var fork *record.Record
-		for _, stored := range records {
-			if record.ComparePositions(stored, fork) > 0 && head.DescendsFrom(stored) && selected.DescendsFrom(stored) {
-				fork = stored
-			}
-		}
-		base, limits := fork.GetState(), head.State.Limits
+		base, limits := findSettingsAtFork(selected, head, records), head.State.Limits
 		next.Limits = record.Limits{
 			IsPaused:                 next.Limits.IsPaused || limits.IsPaused && !base.Limits.IsPaused,
 			RackIngressBitsPerSecond: selectCap(next.Limits.RackIngressBitsPerSecond, limits.RackIngressBitsPerSecond, base.Limits.RackIngressBitsPerSecond),
@@ -30,6 +24,19 @@ func keepRestrictions(next *record.State, selected *record.Record, heads, record
 		}
 		next.CordonedNames = record.MergeNames(next.CordonedNames, slices.DeleteFunc(slices.Clone(head.State.CordonedNames), base.IsCordoned))
 	}
+}
+
+// findSettingsAtFork returns a state with the last settings that selected and head have shared. The record at the fork may be
+// pruned, but a later one of either side has its settings until that side changes them. Older settings make more restrictions look new.
+func findSettingsAtFork(selected, head *record.Record, records []*record.Record) (base record.State) {
+	for _, stored := range append(slices.Clip(records), selected, head) {
+		isOfHead, isOfSelected, position := head.DescendsFrom(stored), selected.DescendsFrom(stored), stored.State.SettingsPosition
+		isShared := isOfHead && isOfSelected || (isOfHead || isOfSelected) && head.SharesAncestorAt(selected, position)
+		if isShared && cmp.Or(position.Compare(base.SettingsPosition), stored.State.Position.Compare(base.Position)) > 0 {
+			base = stored.State
+		}
+	}
+	return base
 }
 
 // selectCap returns discarded if it differs from base, and is stricter than selected. A cap of 0 is unlimited.

@@ -123,6 +123,20 @@ func TestRecoveryKeepsTheRestrictionsThatTheOtherSideHasNotContradicted(t *testi
 	require.Equal(t, []string{"added", "unchanged"}, actual.CordonedNames)
 }
 
+func TestRecoveryRestoresNoLiftedRestrictionIfTheForkIsPruned(t *testing.T) {
+	signer, common := newTestSigner(t)
+	common = signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5}, "lifted"), keepState)
+	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}))
+	unchanged := signer.applyChanges(common, commitTo(record.DefaultChannel, "fix", false))
+	changed := signer.applyChanges(unchanged, setLimits(common.State.Limits, "added", "lifted"))
+	*signer.records = []*record.Record{unchanged}
+	for discarded, expected := range map[*record.Record][]string{unchanged: nil, changed: {"added"}} {
+		actual := signer.recoverHistories(selected, discarded).State
+		require.Zero(t, actual.Limits)
+		require.ElementsMatch(t, expected, actual.CordonedNames)
+	}
+}
+
 func TestRecoveryOfAnEmptiedMemberNeedsTheAuthority(t *testing.T) {
 	signer, head := newTestSigner(t)
 	options := RecoveryOptions{hasEmptiedMember: true, LoadAuthority: func() (*credentials.Authority, error) { return nil, os.ErrNotExist }}

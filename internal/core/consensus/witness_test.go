@@ -127,9 +127,6 @@ func (h *history) swapServers() {
 func TestOnlyIntactDisksResumeWhileTheOriginIsDown(t *testing.T) {
 	for emptiedCount, expected := range []bool{true, true, false, false} {
 		w := newGroupWorld(t, 1, 3)
-		for _, server := range w.servers {
-			w.startServer(server) // One that has kept running would prove that the origin has confirmed nothing alone.
-		}
 		w.servers[0].isDown = true
 		for index, tracker := range w.trackers {
 			if index < emptiedCount {

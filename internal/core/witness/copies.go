@@ -21,7 +21,7 @@ type Holder struct {
 	// HasStoredVoters is set if it has stored the record at record.State.VotersPosition, or a descendant.
 	HasStoredVoters bool
 	// HasExited is set if the node cannot answer a Poll as a continuous process without the record: its
-	// process is known to have ended or to be suspended, or has the record and cannot store it. A closed connection proves none of that.
+	// process appears to have ended or to be suspended, or has the record and cannot store it. A closed connection proves none of that.
 	HasExited bool
 	// IsColocated is set if the node is on the host of a sole tracker, and so can be lost with its disk.
 	IsColocated bool
@@ -37,6 +37,8 @@ type Copies struct {
 	storedCount, awaitedCount int
 	// Of all servers, voters or not, uninformedServerCount may be running without the record.
 	storedServerCount, uninformedServerCount int
+	// An ordinary server, voter or not, is not ephemeral.
+	ordinaryServerCount, storedOrdinaryServerCount int
 	// A remote node is neither ephemeral nor colocated.
 	storedRemoteCount, uninformedRemoteCount int
 }
@@ -61,6 +63,8 @@ func (c *Copies) AddNode(node Holder) {
 	c.awaitedCount += countIf(node.IsReachable && !node.HasStored)
 	c.storedServerCount += countIf(node.HasStored && !node.IsOrigin)
 	c.uninformedServerCount += countIf(isUninformed && !node.IsOrigin)
+	c.ordinaryServerCount += countIf(!node.IsOrigin && !node.IsEphemeral)
+	c.storedOrdinaryServerCount += countIf(node.HasStored && !node.IsOrigin && !node.IsEphemeral)
 	c.storedRemoteCount += countIf(node.HasStored && isRemote)
 	c.uninformedRemoteCount += countIf(isUninformed && isRemote)
 }
@@ -92,7 +96,7 @@ func (c *Copies) CheckDurable() error {
 	if err := c.CheckPreviousVoters(); err != nil {
 		return err
 	}
-	if c.storedRemoteCount == 0 && c.uninformedRemoteCount > 0 && 2*countPresent(voters.ServerNames, c.stored) < len(voters.ServerNames) {
+	if c.storedRemoteCount == 0 && c.uninformedRemoteCount > 0 && 2*c.storedOrdinaryServerCount < c.ordinaryServerCount {
 		return fmt.Errorf("only the tracker's own host has a lasting copy, and %d of the other nodes may be running without it; reconnect one, %s", c.uninformedRemoteCount, removalAdvice)
 	}
 	return nil
@@ -113,8 +117,8 @@ func (c *Copies) CanReplaceVoters() bool {
 	return c.voters.IsEmpty() || c.CheckPreviousVoters() == nil && c.checkQuorum(c.voters, c.stored) == nil
 }
 
-// checkQuorum requires that stored has half of the servers, or an origin and a server, and also a witness. It does
-// without the server, or the witness, if all have exited.
+// checkQuorum requires that stored has half of the servers, or an origin and a server, and also a witness. With an origin,
+// it does without the server, or the witness, if all have exited.
 func (c *Copies) checkQuorum(voters record.Voters, stored map[string]bool) error {
 	serverCount, runningServers := countPresent(voters.ServerNames, stored), listMissing(voters.ServerNames, c.exited)
 	switch hasHalf := serverCount > 0 && 2*serverCount >= len(voters.ServerNames); {
@@ -129,6 +133,8 @@ func (c *Copies) checkQuorum(voters record.Voters, stored map[string]bool) error
 		return fmt.Errorf("no server has stored it, and %d may be running without it; reconnect one, %s", c.uninformedServerCount, removalAdvice)
 	case countPresent(voters.WitnessNames, stored) == 0 && len(listMissing(voters.WitnessNames, c.exited)) > 0:
 		return fmt.Errorf("none of the witnesses %s has stored it, and they may be running without it; reconnect one, %s", fleetstatus.JoinNames(voters.WitnessNames, maxNamedCount), removalAdvice)
+	case len(voters.WitnessNames) > 0 && countPresent(voters.WitnessNames, stored)+countPresent(voters.OriginNames, stored) == 0:
+		return fmt.Errorf("no origin and none of the witnesses %s has stored it; start one, %s", fleetstatus.JoinNames(voters.WitnessNames, maxNamedCount), removalAdvice)
 	default:
 		return nil
 	}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,7 +14,7 @@ import (
 )
 
 // A layout consists of origins (o), servers (s), origins (O) and servers (S) that are witnesses, and servers
-// that the record does not name (e), which are ephemeral or have joined since. A nodeSet has one bit for each.
+// that the record does not name (e), which have joined since, or are ephemeral if it names none. A nodeSet has one bit for each.
 type (
 	layout  string
 	nodeSet uint
@@ -42,6 +43,16 @@ func (l layout) buildState() record.State {
 
 // confirmation is a case in which a record is durable. The other nodes run without it, behind a partition or a closed connection.
 type confirmation struct{ stored, exited nodeSet }
+
+// assumeFalseExits returns confirmations as they are behind a firewall or a proxy that makes running nodes look exited.
+func assumeFalseExits(confirmations []confirmation) (misjudged []confirmation) {
+	for _, confirmed := range confirmations {
+		if confirmed.exited = 0; !slices.Contains(misjudged, confirmed) {
+			misjudged = append(misjudged, confirmed)
+		}
+	}
+	return misjudged
+}
 
 // listConfirmations tries a child of the record that keeps its voters, and one that names the nodes which have joined.
 func (l layout) listConfirmations() (confirmations []confirmation) {
@@ -85,7 +96,7 @@ func (l layout) listEvidence(check func(Poll) error) (cases []evidence) {
 		for index, kind := range l {
 			state := states >> (2 * index) & 3
 			poll.Nodes[index] = Node{
-				Name: strconv.Itoa(index), IsOrigin: unicode.ToLower(kind) == 'o', IsEphemeral: kind == 'e',
+				Name: strconv.Itoa(index), IsOrigin: unicode.ToLower(kind) == 'o', IsEphemeral: kind == 'e' && poll.Newest.Voters.IsEmpty(),
 				HasAnswered: state > 0, HasLostRecords: state == 1, IsContinuous: state == 3,
 			}
 			found.answered |= nodeSet(countIf(state > 0)) << index
@@ -100,14 +111,14 @@ func (l layout) listEvidence(check func(Poll) error) (cases []evidence) {
 }
 
 // findLosses calls reportLoss for each confirmed record that a process misses although check passes. A record
-// of which no voter has a copy left is lost under any rule.
+// of which no node has a copy left is lost under any rule.
 func (l layout) findLosses(t *testing.T, confirmations []confirmation, check func(Poll) error, reportLoss func(confirmation, evidence)) {
 	t.Helper()
 	voters, cases := l.selectNodes("oOsS"), l.listEvidence(check)
 	require.True(t, voters == 0 || len(confirmations) > 0 && len(cases) > 0, "%s never confirms or never resumes", l)
 	for _, confirmed := range confirmations {
 		for _, found := range cases {
-			if confirmed.exited&found.continuous == 0 && confirmed.stored&found.intact == 0 && confirmed.stored&voters&^found.answered != 0 {
+			if confirmed.exited&found.continuous == 0 && confirmed.stored&found.intact == 0 && confirmed.stored&^found.answered != 0 {
 				reportLoss(confirmed, found)
 			}
 		}
@@ -134,19 +145,26 @@ func TestResumptionFindsEveryConfirmedRecord(t *testing.T) {
 	require.Len(t, layouts, 126)
 	for _, l := range layouts {
 		confirmations, servers := l.listConfirmations(), l.selectNodes("sS")
-		for name, check := range map[string]func(Poll) error{
-			"an emptied tracker": func(poll Poll) error { return poll.CheckResumption(false) }, "a restarted server": Poll.CheckQuorum,
-		} {
-			l.findLosses(t, confirmations, check, func(confirmed confirmation, found evidence) {
+		failFor := func(name string) func(confirmation, evidence) {
+			return func(confirmed confirmation, found evidence) {
 				require.FailNow(t, "a confirmed record is lost", "%s in %s: %05b, then %05b", name, l, confirmed, found)
-			})
+			}
 		}
+		l.findLosses(t, assumeFalseExits(confirmations), func(poll Poll) error { return poll.CheckResumption(false) }, failFor("an emptied tracker"))
+		l.findLosses(t, confirmations, Poll.CheckQuorum, failFor("a restarted server"))
 		// A tracker that runs from a snapshot relies on the nodes too, unless no server has kept a copy.
 		l.findLosses(t, confirmations, resumeFromSnapshot, func(confirmed confirmation, found evidence) {
 			require.Zero(t, confirmed.stored&servers&^found.answered, "a snapshot in %s: %05b, then %05b", l, confirmed, found)
 			require.Equal(t, servers, found.answered&servers, "a snapshot in %s: %05b, then %05b", l, confirmed, found)
 		})
 	}
+}
+
+func TestRestartedServerFindsARecordBehindARejectingFirewall(t *testing.T) {
+	const l = layout("OSS")
+	isMissed := false
+	l.findLosses(t, assumeFalseExits(l.listConfirmations()), Poll.CheckQuorum, func(confirmation, evidence) { isMissed = true })
+	knownissue.ExpectFailure(t, "a restarted server misses a command that an origin has confirmed while running servers looked exited", isMissed)
 }
 
 func TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed(t *testing.T) {

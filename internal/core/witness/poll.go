@@ -19,7 +19,7 @@ var ErrNoNode = errors.New("no server or origin has registered; start them with 
 type Node struct {
 	Name                  string
 	IsOrigin, IsEphemeral bool
-	// IsOptional is set for a node that has left. Only a process without a record does not await it.
+	// IsOptional is set for a node that has left. A process awaits it only if its record names voters, or its disk is not intact.
 	IsOptional bool
 	// HasAnswered is set if the process includes the records that the node has had since the poll began.
 	HasAnswered bool
@@ -42,6 +42,8 @@ type tally struct {
 
 	areNamed                     bool // by the record
 	answered, intact, continuous map[string]bool
+	// silentNonVoters are the other nodes that are not ephemeral, and have not answered.
+	silentNonVoters []string
 }
 
 func (p Poll) countAnswers() tally {
@@ -51,6 +53,9 @@ func (p Poll) countAnswers() tally {
 		if !count.areNamed {
 			known.addNode(node.Name, node.IsOrigin, node.IsEphemeral)
 		} else if !p.Newest.Voters.HasName(node.Name) {
+			if !node.HasAnswered && !node.IsEphemeral {
+				count.silentNonVoters = append(count.silentNonVoters, node.Name)
+			}
 			continue
 		}
 		addName(count.answered, node.Name, node.HasAnswered)
@@ -61,27 +66,32 @@ func (p Poll) countAnswers() tally {
 	return count
 }
 
-// isCovered reports whether all of names are in trusted, and one disproves that they have all exited.
-func (t tally) isCovered(names []string, trusted map[string]bool) bool {
-	return countPresent(names, trusted) == len(names) && countPresent(names, t.continuous) > 0
+// isCovered reports whether all of names are intact, and one disproves that they have all exited. A firewall
+// or a proxy can make a running node look exited, so trackers that have lost their disks do not rely on that.
+func (t tally) isCovered(names []string) bool {
+	return countPresent(names, t.intact) == len(names) && countPresent(names, t.continuous) > 0
 }
 
-// checkQuorum succeeds if every voter has answered, or trusted has every server or every witness, or it has most servers and every origin is intact.
-// trustCondition describes the servers in trusted.
+// checkQuorum succeeds if every origin is intact, and trusted has most servers or every server among the witnesses.
+// Otherwise every voter must answer and, if one has lost its copies, every other node that may have one too.
+// trustCondition describes the servers in trusted. It relies on no Holder.HasExited.
 func (t tally) checkQuorum(trusted map[string]bool, trustCondition string) error {
 	names := slices.Concat(t.OriginNames, t.ServerNames)
 	missing, serverCount := listMissing(names, t.answered), countPresent(t.ServerNames, trusted)
-	hasServerMajority := 2*serverCount > len(t.ServerNames) || len(t.ServerNames) == 0
+	if len(missing) == 0 && countPresent(names, t.intact) < len(names) {
+		names, missing = append(names, t.silentNonVoters...), slices.Sorted(slices.Values(t.silentNonVoters))
+	}
+	hasWitnesses := t.areNamed && len(t.WitnessNames) > 0 &&
+		!slices.ContainsFunc(t.WitnessNames, func(name string) bool { return !trusted[name] && !slices.Contains(t.OriginNames, name) })
+	hasServers := 2*serverCount > len(t.ServerNames) || len(t.ServerNames) == 0 || hasWitnesses
 	cause := fmt.Sprintf("only %d of %d servers have answered %s", serverCount, len(t.ServerNames), trustCondition)
-	if hasServerMajority {
+	if hasServers {
 		cause = "not every origin has answered from an intact disk"
 	}
 	switch {
 	case t.IsEmpty():
 		return ErrNoNode
-	case len(missing) == 0, hasServerMajority && countPresent(t.OriginNames, t.intact) == len(t.OriginNames):
-		return nil
-	case t.isCovered(t.ServerNames, trusted), t.areNamed && t.isCovered(t.WitnessNames, trusted):
+	case len(missing) == 0, hasServers && countPresent(t.OriginNames, t.intact) == len(t.OriginNames):
 		return nil
 	default:
 		return fmt.Errorf("%s, and %d of %d nodes may hold a later command but have not answered: %s",
@@ -93,7 +103,11 @@ func (t tally) checkQuorum(trusted map[string]bool, trustCondition string) error
 func (p Poll) ListAwaited() (names []string) {
 	if p.hasRecord() {
 		count := p.countAnswers()
-		return listMissing(slices.Concat(count.OriginNames, count.ServerNames), count.intact)
+		voters := slices.Concat(count.OriginNames, count.ServerNames)
+		if names = listMissing(voters, count.intact); len(names) > 0 && countPresent(voters, count.answered) == len(voters) {
+			names = append(names, count.silentNonVoters...)
+		}
+		return names
 	}
 	for _, node := range p.Nodes {
 		if !node.HasAnswered {
@@ -111,6 +125,9 @@ func (p Poll) CheckQuorum() error {
 		return p.checkNewFleet()
 	}
 	count := p.countAnswers()
+	if count.isCovered(count.ServerNames) || count.areNamed && count.isCovered(count.WitnessNames) {
+		return nil
+	}
 	return count.checkQuorum(count.intact, "from an intact disk")
 }
 
@@ -127,11 +144,18 @@ func (p Poll) CheckResumption(hasIntactDisks bool) error {
 		return nil
 	case p.canResumeWithoutOrigins(count):
 		return nil
-	case !count.areNamed && len(count.WitnessNames) > 0 && countPresent(count.WitnessNames, count.intact) == len(count.WitnessNames):
-		return nil // The version that wrote the record has awaited no more, and its upgrade restarts the witnesses too.
+	case !count.areNamed && p.canResumeWithoutVoters(count):
+		return nil
 	default:
-		return count.checkQuorum(count.intact, "from an intact disk")
+		return p.CheckQuorum()
 	}
+}
+
+// canResumeWithoutVoters reports whether every witness has answered, or a quorum of the nodes that have not left.
+// The version that wrote a record without voters has awaited no more, and its upgrade restarts the trackers.
+func (p Poll) canResumeWithoutVoters(count tally) bool {
+	p.Nodes = slices.DeleteFunc(slices.Clone(p.Nodes), func(node Node) bool { return node.IsOptional && !node.HasAnswered })
+	return len(count.WitnessNames) > 0 && countPresent(count.WitnessNames, count.intact) == len(count.WitnessNames) || p.CheckQuorum() == nil
 }
 
 // canResumeWithoutOrigins reports whether every server among the voters has answered or, if they have none, every known server.

@@ -15,18 +15,20 @@ func TestQuorumAtEachThreshold(t *testing.T) {
 	// The first node is the origin, and the first three are the witnesses.
 	for states, expected := range map[string]struct{ withIntactDisks, withEmptyDisks, withoutTracker bool }{
 		"rcccm":    {true, true, true},
-		"rccrm":    {true, false, true},
+		"rccrm":    {true, true, true},
+		"rcrcm":    {true, false, true},
 		"rmmcc":    {false, false, false},
 		"ecccm":    {false, false, false},
 		"mcccm":    {false, false, false},
-		"mcccc":    {true, true, true},
+		"mcccc":    {true, false, true},
 		"mcccr":    {true, false, true},
 		"mrrrr":    {true, false, false},
 		"mccce":    {true, false, false},
 		"eeeee":    {true, true, true},
 		"cccmmmmm": {true, true, true},
 		"rrcmmmmm": {true, false, true},
-		"rrrmmmmm": {false, false, false},
+		"rccmmmmm": {true, true, true},
+		"rrrmmmmm": {true, false, true},
 		"ccmmmmmm": {false, false, false},
 		"ccemmmmm": {false, false, false},
 	} {
@@ -42,6 +44,28 @@ func TestQuorumAtEachThreshold(t *testing.T) {
 		require.Equal(t, expected.withEmptyDisks, poll.CheckResumption(false) == nil, "%s with empty disks", states)
 		require.Equal(t, expected.withoutTracker, poll.CheckQuorum() == nil, "%s without a tracker", states)
 	}
+}
+
+func TestRecordWithoutVotersAwaitsNoDepartedServerOfAnIntactTracker(t *testing.T) {
+	poll := Poll{
+		Newest: record.State{Position: record.Position{Sequence: 1}, Voters: record.Voters{WitnessNames: []string{"origin", "retired"}}},
+		Nodes:  []Node{{Name: "origin", IsOrigin: true, HasAnswered: true}, {Name: "running", HasAnswered: true}, {Name: "retired", IsOptional: true}},
+	}
+	require.NoError(t, poll.CheckResumption(true))
+	require.ErrorContains(t, poll.CheckResumption(false), "have not answered: retired")
+	poll.Nodes[2].IsOptional = false
+	require.ErrorContains(t, poll.CheckResumption(true), "have not answered: retired")
+}
+
+func TestEmptiedVoterMakesThePollAwaitOtherOrdinaryServers(t *testing.T) {
+	poll := Poll{
+		Newest: record.State{Position: record.Position{Sequence: 1}, Voters: record.Voters{OriginNames: []string{"origin"}}},
+		Nodes:  []Node{{Name: "origin", IsOrigin: true, HasAnswered: true, HasLostRecords: true}, {Name: "joined"}, {Name: "pod", IsEphemeral: true}},
+	}
+	require.ErrorContains(t, poll.CheckResumption(false), "1 of 2 nodes may hold a later command but have not answered: joined")
+	require.Equal(t, []string{"origin", "joined"}, poll.ListAwaited())
+	poll.Nodes[1].HasAnswered = true
+	require.NoError(t, poll.CheckResumption(false))
 }
 
 func TestPollAwaitsVotersThatItsMembershipLacks(t *testing.T) {

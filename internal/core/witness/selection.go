@@ -28,20 +28,39 @@ type Candidate struct {
 func SelectVoters(previous record.Voters, candidates []Candidate) record.Voters {
 	selectRole := func(isOrigin bool) []Candidate {
 		ofRole := slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool { return candidate.IsOrigin != isOrigin })
-		return selectSpread(ofRole, record.MaxVoterCount, previous.HasName)
+		return selectSpread(ofRole, record.MaxVoterCount, weighSites(ofRole), previous.HasName)
 	}
 	origins, servers := selectRole(true), selectRole(false)
 	voters := record.Voters{OriginNames: listNames(origins), ServerNames: listNames(servers)}
 	if len(servers) == 0 || slices.ContainsFunc(servers, func(server Candidate) bool { return server.IsAvailable }) {
 		available := slices.DeleteFunc(slices.Concat(origins, servers), func(voter Candidate) bool { return !voter.IsAvailable })
-		voters.WitnessNames = listNames(selectSpread(available, record.MaxWitnessCount, func(name string) bool { return slices.Contains(previous.WitnessNames, name) }))
+		voters.WitnessNames = listNames(selectSpread(available, record.MaxWitnessCount, nil, func(name string) bool { return slices.Contains(previous.WitnessNames, name) }))
 	}
 	return voters
 }
 
-// selectSpread reorders candidates, and returns up to count of them. In descending priority, it
-// prefers available nodes, distinct sites, distinct racks, those for which wasSelected is true, and origins.
-func selectSpread(candidates []Candidate, count int, wasSelected func(name string) bool) []Candidate {
+// weighSites returns the number of available candidates of each site.
+func weighSites(candidates []Candidate) map[string]int {
+	weights := map[string]int{}
+	for _, candidate := range candidates {
+		weights[candidate.Site] += countIf(candidate.IsAvailable)
+	}
+	return weights
+}
+
+// rankInSite orders the candidate at index of a site by the Sainte-Laguë method, so that most voters are where most servers are.
+// Up to maxReservedSiteCount sites have one voter each in any case. Without weights, all sites are equal.
+func rankInSite(index int, site string, weights map[string]int) int {
+	const scale, maxReservedSiteCount = 1 << 14, record.MaxVoterCount / 4
+	if weights == nil || index == 0 && len(weights) <= maxReservedSiteCount {
+		return index
+	}
+	return 1 + (2*index+1)*scale/max(1, weights[site])
+}
+
+// selectSpread reorders candidates, and returns up to count of them. In descending priority, it prefers available
+// nodes, sites in proportion to siteWeights, distinct racks, those for which wasSelected is true, and origins.
+func selectSpread(candidates []Candidate, count int, siteWeights map[string]int, wasSelected func(name string) bool) []Candidate {
 	if len(candidates) <= count {
 		return candidates
 	}
@@ -58,7 +77,7 @@ func selectSpread(candidates []Candidate, count int, wasSelected func(name strin
 		return cmp.Or(countIf(b.IsAvailable)-countIf(a.IsAvailable), a.rank-b.rank)
 	}
 	slices.SortFunc(ranked, func(a, b rankedCandidate) int { return cmp.Or(compareRanks(a, b), strings.Compare(a.Name, b.Name)) })
-	// Each pass moves the first candidate of every rack, or of every site, before the second of any.
+	// Each pass moves the first candidate of every rack before the second of any, or interleaves the sites.
 	for _, isBySite := range []bool{false, true} {
 		counts := map[topology.Location]int{}
 		for index, candidate := range ranked {
@@ -66,7 +85,9 @@ func selectSpread(candidates []Candidate, count int, wasSelected func(name strin
 			if isBySite {
 				location.Rack = ""
 			}
-			ranked[index].rank = counts[location]
+			if ranked[index].rank = counts[location]; isBySite {
+				ranked[index].rank = rankInSite(counts[location], location.Site, siteWeights)
+			}
 			counts[location]++
 		}
 		slices.SortStableFunc(ranked, compareRanks)
@@ -96,6 +117,14 @@ func ReplaceVoters(next *record.State, voters record.Voters) {
 	if next.Voters, next.PreviousVoters, next.VotersPosition = voters, previous, next.Position; previous.Equal(voters) {
 		next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Position{}
 	}
+}
+
+// HasStricterPreviousVoters reports whether a quorum of the voters of state may be none of its previous voters.
+// A tracker that has not seen the change confirmed would then await nodes that may be gone, until a record omits them.
+func HasStricterPreviousVoters(state record.State) bool {
+	voters, previous := state.Voters, state.PreviousVoters
+	hasNewWitness := len(previous.WitnessNames) > 0 && slices.ContainsFunc(voters.WitnessNames, func(name string) bool { return !slices.Contains(previous.WitnessNames, name) })
+	return !previous.IsEmpty() && (hasNewWitness || !slices.Equal(voters.OriginNames, previous.OriginNames) || !slices.Equal(voters.ServerNames, previous.ServerNames))
 }
 
 func omitUnlistedWitnesses(voters record.Voters) record.Voters {

@@ -58,6 +58,36 @@ func TestVotersOfALargeFleetSpanItsRacksAndAreAvailable(t *testing.T) {
 	require.Equal(t, "ams", slices.Max(SelectVoters(first, candidates).ServerNames)[:3])
 }
 
+func TestVotersAreInProportionToTheSites(t *testing.T) {
+	for _, test := range []struct{ siteSizes, expected []int }{
+		{[]int{32, 16}, []int{21, 11}}, {[]int{464, 16}, []int{31, 1}}, {[]int{1000, 2, 2}, []int{30, 1, 1}}, {[]int{40, 40}, []int{16, 16}},
+	} {
+		var candidates []Candidate
+		for site, size := range test.siteSizes {
+			for index := range size {
+				member := topology.Member{Location: topology.Location{Site: fmt.Sprint(site)}, Name: fmt.Sprint(site, "-", index)}
+				candidates = append(candidates, Candidate{Member: member, IsAvailable: true})
+			}
+		}
+		voters, actual := SelectVoters(record.Voters{}, candidates), make([]int, len(test.siteSizes))
+		for _, name := range voters.ServerNames {
+			actual[name[0]-'0']++
+		}
+		require.Equal(t, test.expected, actual)
+		require.Equal(t, voters, SelectVoters(voters, candidates))
+	}
+}
+
+func TestTrackerHostAloneNeedsHalfOfAllKnownServers(t *testing.T) {
+	copies := NewCopies(record.State{Voters: record.Voters{OriginNames: []string{"origin"}, ServerNames: []string{"pilot"}}})
+	copies.AddNode(Holder{Name: "origin", IsOrigin: true, IsColocated: true, HasStored: true})
+	copies.AddNode(Holder{Name: "pilot", IsColocated: true, HasStored: true})
+	copies.AddNode(Holder{Name: "a"})
+	require.NoError(t, copies.CheckDurable())
+	copies.AddNode(Holder{Name: "b"})
+	require.ErrorContains(t, copies.CheckDurable(), "only the tracker's own host")
+}
+
 func TestCopies(t *testing.T) {
 	voters := record.Voters{OriginNames: []string{"origin"}, ServerNames: []string{"a", "b", "c", "x"}, WitnessNames: []string{"a", "b", "origin"}}
 	for name, test := range map[string]struct {
@@ -72,7 +102,7 @@ func TestCopies(t *testing.T) {
 		"the origin, while a server is silent":   {stored: []string{"origin"}, exited: []string{"a", "b", "c"}},
 		"the origin, after every server exited":  {stored: []string{"origin"}, exited: []string{"a", "b", "c", "x"}, expected: true},
 		"no witness, while one is silent":        {stored: []string{"c", "x"}, exited: []string{"a", "b"}},
-		"no witness, after every witness exited": {stored: []string{"c", "x"}, exited: []string{"a", "b", "origin"}, expected: true},
+		"no witness, after every witness exited": {stored: []string{"c", "x"}, exited: []string{"a", "b", "origin"}},
 		"nodes that no record has named":         {stored: []string{"new", "newer"}, exited: []string{"a", "b", "c", "x", "origin"}},
 	} {
 		copies := NewCopies(record.State{Voters: voters})

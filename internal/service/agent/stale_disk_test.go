@@ -26,14 +26,24 @@ func newLedgerDisk(t *testing.T) ledgerDisk {
 	return ledgerDisk{t: t, credentials: credentialstest.NewFleet(t), directory: t.TempDir()}
 }
 
-// startProcess returns a node whose catchUp returns at once if it has a record.
+// startProcess returns a node that no working group has confirmed yet.
 func (d ledgerDisk) startProcess() *gossip {
 	ledger, err := openLedger(d.directory, d.credentials.Node)
 	require.NoError(d.t, err)
 	confirmed := make(chan struct{})
 	close(confirmed)
 	peers := newPeerDirectory(topology.Member{Name: "a"}, func(*topology.Fleet) {})
-	return newGossip(ledger, fakeSession{caughtUp: confirmed, recordConfirmed: confirmed, groupConfirmed: confirmed}, peers, slog.New(slog.DiscardHandler))
+	return newGossip(ledger, fakeSession{caughtUp: confirmed, recordConfirmed: confirmed, groupConfirmed: make(chan struct{})}, peers, slog.New(slog.DiscardHandler))
+}
+
+// confirmByGroup lets node, which must have a record, catch up with a working group.
+func confirmByGroup(t *testing.T, node *gossip) {
+	t.Helper()
+	confirmed := make(chan struct{})
+	close(confirmed)
+	node.session = fakeSession{caughtUp: confirmed, recordConfirmed: confirmed, groupConfirmed: confirmed}
+	node.catchUp(t.Context())
+	require.False(t, node.hasStaleDisk())
 }
 
 // storeRecord returns the path of the record's file.
@@ -55,21 +65,21 @@ func TestDamagedNewestRecordIsRememberedUntilARecordIsConfirmed(t *testing.T) {
 			node := disk.startProcess()
 			firstPath, damagedPath := disk.storeRecord(node, 1), disk.storeRecord(node, 3)
 			if hasInodeFile {
-				node.catchUp(t.Context())
+				confirmByGroup(t, node)
 			}
 			require.NoError(t, os.Truncate(damagedPath, 10))
 			require.NoError(t, os.Chtimes(firstPath, time.Time{}, time.Now().Add(-2*time.Hour)))
 			require.NoError(t, os.Chtimes(damagedPath, time.Time{}, time.Now().Add(-time.Hour)))
 			node = disk.startProcess()
-			require.True(t, node.continuity.HasStartedStale)
+			require.True(t, node.hasStaleDisk())
 
 			disk.storeRecord(node, 2) // from a peer that lacks record 3
 			node = disk.startProcess()
-			require.True(t, node.continuity.HasStartedStale)
+			require.True(t, node.hasStaleDisk())
 
 			disk.storeRecord(node, 3)
-			node.catchUp(t.Context())
-			require.False(t, disk.startProcess().continuity.HasStartedStale)
+			confirmByGroup(t, node)
+			require.False(t, disk.startProcess().hasStaleDisk())
 		})
 	}
 }
@@ -78,7 +88,7 @@ func TestChownIsNoRestoreAndHidesNone(t *testing.T) {
 	disk := newLedgerDisk(t)
 	node := disk.startProcess()
 	disk.storeRecord(node, 1)
-	node.catchUp(t.Context())
+	confirmByGroup(t, node)
 	backup := map[string][]byte{}
 	for _, path := range disk.listPaths("*") {
 		content, err := os.ReadFile(path)
@@ -107,9 +117,9 @@ func TestChownIsNoRestoreAndHidesNone(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	changeOwner()
-	require.True(t, disk.startProcess().continuity.HasStartedStale)
-	require.True(t, disk.startProcess().continuity.HasStartedStale)
-	disk.startProcess().catchUp(t.Context())
+	require.True(t, disk.startProcess().hasStaleDisk())
+	require.True(t, disk.startProcess().hasStaleDisk())
+	confirmByGroup(t, disk.startProcess())
 	changeOwner()
-	require.False(t, disk.startProcess().continuity.HasStartedStale)
+	require.False(t, disk.startProcess().hasStaleDisk())
 }

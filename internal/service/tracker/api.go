@@ -107,7 +107,7 @@ func (t *Tracker) addTombstone(name string, isDryRun bool) trackerpb.RemoveNodeR
 		// The connection of a host that lost power stays open, but answers no probe.
 		known.owner.sendProbe(now)
 		return trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING
-	case !isMember && !t.replica.IsRemoved(name):
+	case !isMember && !t.replica.IsRemoved(name) && !isVoter(t.ledger.GetNewest().GetState(), name): // A voter can outlast its tombstone.
 		return trackerpb.RemoveNodeResponse_OUTCOME_UNKNOWN_NAME
 	case !isMember || isDryRun:
 		return trackerpb.RemoveNodeResponse_OUTCOME_REMOVED

@@ -16,7 +16,7 @@ import (
 // exitProbeTimeout bounds the dial by which a tracker verifies that the process of a node has ended.
 const exitProbeTimeout = time.Second
 
-// processState is what the host at the address of a node shows of its process.
+// processState is what the host at the address of a node shows of its process. A firewall or a proxy can show the same for a running one.
 type processState uint8
 
 const (
@@ -47,14 +47,23 @@ func probeProcess(ctx context.Context, address string) processState {
 // A proxy closes the connections of running nodes too, and so does a node whose tracker's name has moved.
 func (n *node) mayHaveExited() bool { return n.witness.hasClosedSession || !n.witness.hasConnected }
 
-// probeVoters returns the process state of each voter of state that has neither stored its record nor departed.
+func isVoter(state record.State, name string) bool {
+	return state.Voters.HasName(name) || state.PreviousVoters.HasName(name)
+}
+
+// probeVoters returns the process state of each voter of state that has neither stored its record
+// nor departed, and of up to record.MaxVoterCount other such nodes that are not ephemeral.
 func (t *Tracker) probeVoters(ctx context.Context, state record.State) map[string]processState {
-	addresses := map[string]string{}
+	addresses, sampleCount := map[string]string{}, 0
 	t.mutex.Lock()
 	for entry, known := range t.iterateMembers() {
-		isVoter := state.Voters.HasName(entry.GetName()) || state.PreviousVoters.HasName(entry.GetName())
-		if isVoter && !entry.GetHasDeparted() && known.witness.storedPosition.Compare(state.Position) < 0 {
-			addresses[entry.GetName()] = entry.GetAddress()
+		switch name := entry.GetName(); {
+		case entry.GetHasDeparted() || known.witness.storedPosition.Compare(state.Position) >= 0:
+		case isVoter(state, name):
+			addresses[name] = entry.GetAddress()
+		case !entry.IsEphemeral() && known.mayHaveExited() && sampleCount < record.MaxVoterCount:
+			addresses[name] = entry.GetAddress()
+			sampleCount++
 		}
 	}
 	t.mutex.Unlock()

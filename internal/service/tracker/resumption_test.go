@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 // commitCommand commits a record with the voters that the tracker proposes.
@@ -109,7 +110,6 @@ func TestDepartedNodesAreAwaitedUntilACommandReplacesThemAsWitnesses(t *testing.
 		f, pod := newFixture(t), newEphemeralNode("pod")
 		f.connect(pod)
 		origin, nodes := f.startOrigin("origin"), f.startFleet(4)
-		origin.isContinuous, nodes[3].isContinuous = true, true
 		f.runCommand()
 		f.depart(nodes[:3]...)
 		f.kill(pod)
@@ -121,6 +121,7 @@ func TestDepartedNodesAreAwaitedUntilACommandReplacesThemAsWitnesses(t *testing.
 		f.restartIntact()
 		require.NoError(t, f.checkResumptionWith(origin, nodes[3]))
 		f.restart(t.TempDir())
+		nodes[3].isContinuous = true
 		require.NoError(t, f.checkResumptionWith(origin, nodes[3]))
 	})
 }
@@ -139,6 +140,56 @@ func TestClosedConnectionIsNoExit(t *testing.T) {
 			f.processStates[nodes[1].member.Address] = state
 			require.NoError(t, f.waitForCopies(t.Context(), committed))
 		}
+	})
+}
+
+func TestSilentServerThatIsNoVoterHasNotExitedForARestartedTracker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		origin := f.startOrigin("origin")
+		f.advance(minCatchUpTime)
+		f.runCommand()
+		joined, committed := f.startFleet(1)[0], f.ledger.GetNewest()
+		f.restartIntact()
+		require.NoError(t, f.checkResumptionWith(origin))
+		require.ErrorContains(t, f.waitForCopies(t.Context(), committed), "no server has stored it, and 1 may be running without it")
+		f.processStates[joined.member.Address] = processEnded
+		require.NoError(t, f.waitForCopies(t.Context(), committed))
+	})
+}
+
+func TestVotersThatAnEarlierOperatorDropsStillConfirm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		nodes := append(f.startFleet(1), f.startOrigin("old"))
+		f.advance(time.Second)
+		f.runCommand()
+		f.kill(nodes...)
+		f.startOrigin("new")
+		var committed *record.Record
+		for range 2 {
+			next, err := record.DeriveChild(f.fleet.Operator, f.ledger.GetNewest())
+			require.NoError(t, err)
+			next.Action, next.Voters, next.PreviousVoters, next.VotersPosition = record.ActionConfirm, record.Voters{}, record.Voters{}, record.Position{}
+			committed, err = record.Sign(f.fleet.Operator, next)
+			require.NoError(t, err)
+			_, err = f.ledger.Accept(committed.Envelope)
+			require.NoError(t, err)
+			f.advance(time.Second)
+			require.ErrorContains(t, f.waitForCopies(t.Context(), committed), "start old, node-000")
+		}
+		f.connect(nodes[0])
+		f.advance(time.Second)
+		require.NoError(t, f.waitForCopies(t.Context(), committed))
+	})
+}
+
+func TestVoterWithoutAMembershipEntryCanBeRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.submit(record.State{Voters: record.Voters{ServerNames: []string{"compacted"}}})
+		require.Equal(t, trackerpb.RemoveNodeResponse_OUTCOME_REMOVED, f.addTombstone("compacted", false))
+		require.Equal(t, trackerpb.RemoveNodeResponse_OUTCOME_UNKNOWN_NAME, f.addTombstone("other", false))
 	})
 }
 

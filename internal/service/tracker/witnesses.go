@@ -162,9 +162,10 @@ func (t *Tracker) checkAnyNodeReachable() error {
 // waitForCopies returns once committed is durable, and either has all the copies that it awaits or witnessTimeout has passed.
 func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) error {
 	var probed map[string]processState
+	state := t.restoreDroppedVoters(committed)
 	for deadline := time.Now().Add(witnessTimeout); ; {
 		hasTimedOut := !time.Now().Before(deadline)
-		copies, nodeCount := t.countCopies(committed, probed, hasTimedOut)
+		copies, nodeCount := t.countCopies(committed, state, probed, hasTimedOut)
 		err := copies.CheckDurable()
 		// A recovery is the way out for a fleet whose servers are gone, so one node suffices for it.
 		if committed.State.Action == record.ActionRecoverGroup && !errors.Is(err, witness.ErrNoCopy) {
@@ -172,11 +173,11 @@ func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) e
 		}
 		switch {
 		case err != nil && probed == nil && (hasTimedOut || !copies.HasAwaitedNodes()):
-			probed = t.probeVoters(ctx, committed.State)
+			probed = t.probeVoters(ctx, state)
 		case err == nil && (hasTimedOut || copies.IsComplete()):
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			t.confirmedVotersPosition = committed.State.VotersPosition
+			t.confirmedVotersPosition = state.VotersPosition
 			return nil
 		case hasTimedOut:
 			return err
@@ -186,11 +187,28 @@ func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) e
 	}
 }
 
-// countCopies takes probed from probeVoters. It also sets missedPosition if hasTimedOut.
-func (t *Tracker) countCopies(committed *record.Record, probed map[string]processState, hasTimedOut bool) (copies *witness.Copies, nodeCount int) {
+// restoreDroppedVoters returns the state of committed. An operator's program of an earlier version drops the voters,
+// on which a process with an older record still relies. They then count as the previous voters.
+func (t *Tracker) restoreDroppedVoters(committed *record.Record) record.State {
+	state := committed.State
+	for child := committed; child != nil && child.State.Voters.IsEmpty() && child.State.Action != record.ActionRemoveNode && child.State.Action != record.ActionRecoverGroup; {
+		parent := t.ledger.FindByDigest(child.State.ParentDigest[:])
+		if voters := parent.GetState().Voters; !voters.IsEmpty() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			removed := slices.DeleteFunc(slices.Concat(voters.OriginNames, voters.ServerNames), func(name string) bool { return !t.replica.IsRemoved(name) })
+			state.PreviousVoters, state.VotersPosition = voters.OmitNames(removed), child.State.Position
+			break
+		}
+		child = parent
+	}
+	return state
+}
+
+// countCopies takes state from restoreDroppedVoters, and probed from probeVoters. It also sets missedPosition if hasTimedOut.
+func (t *Tracker) countCopies(committed *record.Record, state record.State, probed map[string]processState, hasTimedOut bool) (copies *witness.Copies, nodeCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	state := committed.State
 	includesCommitted := func(position record.Position) bool {
 		return position.Compare(state.Position) >= 0 && t.findRecord(position).Includes(committed)
 	}
@@ -199,9 +217,10 @@ func (t *Tracker) countCopies(committed *record.Record, probed map[string]proces
 		if hasStored = includesCommitted(known.witness.storedPosition); hasTimedOut && !hasStored {
 			known.witness.missedPosition = state.Position
 		}
-		// No Poll relies on the exit of a node that is no voter.
-		isVoter := state.Voters.HasName(name) || state.PreviousVoters.HasName(name)
-		return hasStored, known.mayHaveExited() && (probed[name] == processEnded || !isVoter) || probed[name] == processSuspended || includesCommitted(known.witness.unstoredPosition)
+		// No Poll relies on the exit of a node that is no voter, so a sample stands for those.
+		process, isProbed := probed[name]
+		isExempt := !isVoter(state, name) && (entry.IsEphemeral() || probed != nil && !isProbed)
+		return hasStored, known.mayHaveExited() && (process == processEnded || isExempt) || process == processSuspended || includesCommitted(known.witness.unstoredPosition)
 	}), len(t.nodes)
 }
 
@@ -221,7 +240,7 @@ func (t *Tracker) buildCopies(state record.State, inspectNode func(*trackerpb.Me
 	}
 	for _, name := range slices.Concat(state.Voters.ServerNames, state.Voters.OriginNames, state.PreviousVoters.ServerNames, state.PreviousVoters.OriginNames) {
 		if t.replica.IsRemoved(name) {
-			copies.AddNode(witness.Holder{Name: name, HasExited: true})
+			copies.AddNode(witness.Holder{Name: name, IsEphemeral: true, HasExited: true})
 		}
 	}
 	for range t.group.GetView().PeerNodeCount - t.countLastingNodes() {
