@@ -45,6 +45,9 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 		})(next))
 	}
 	next.Names = next.Names.MarkDiscarded(selected.State.Names, discardedNames, next.Position)
+	for _, head := range discarded {
+		next.Names = next.Names.MarkDiscardedSelections(selected, head, next.Position)
+	}
 	next.Action, next.ActionChannel = record.ActionRecoverGroup, ""
 	return errors.Join(problems...)
 }

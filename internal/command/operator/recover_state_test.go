@@ -234,3 +234,18 @@ func TestRecentReleasesOfTheSelectedHistoryKeepTheirEntries(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, selected.GetChannel(record.DefaultChannel).Recent[1:], state.GetChannel(record.DefaultChannel).Recent[1:4])
 }
+
+func TestRecoveryMarksOnlyTheDiscardedSelectionOfACommonRelease(t *testing.T) {
+	common := new(testHistory).publishRelease("v1", "1").publishRelease("v2", "2")
+	selected, discarded := common.fork().publishRelease("v3", "3"), common.fork()
+	discarded.Position = record.Position{Epoch: 1}
+	next := selected.Clone()
+	next.Position = record.Position{Epoch: 2, Sequence: 1}
+	heads := []*record.Record{selected.buildHead(), discarded.publishRelease("v1", "1").buildHead()}
+	require.NoError(t, discardHistories(&next, heads[0], heads, nil))
+	var isDiscarded []bool
+	for _, release := range discarded.GetChannel(record.DefaultChannel).Recent {
+		isDiscarded = append(isDiscarded, next.Names.IndexDiscardMarkers().IsDiscarded(record.DefaultChannel, &release))
+	}
+	require.Equal(t, []bool{true, false, false}, isDiscarded, "the rollback to v1, v2, and the publication of v1")
+}

@@ -9,6 +9,7 @@ import (
 
 // A discard marker is an entry of a NameTable that concerns a binding which only a discarded history had.
 // Its key covers the binding's key and digest prefix, and its value is the recovery's encodeEpoch and discardTag.
+// For a binding that the selected history has too, the key covers the channel and the positions of the discarded selection.
 const (
 	discardTag          = math.MaxUint32 - 1
 	discardKeySeparator = "\x04"
@@ -45,10 +46,39 @@ func (t NameTable) MarkDiscarded(selected NameTable, discarded []NameTable, reco
 	for entry := range slices.Chunk(slices.Concat(slices.Concat(discarded...), t), nameEntrySize) {
 		if binding := entry[:2*namePrefixSize]; !isSkipped[string(binding)] && !isDiscardMarker(entry) && !isSupersededValue(entry[namePrefixSize:]) {
 			isSkipped[string(binding)] = true
-			markers = append(markers, binary.BigEndian.AppendUint32(slices.Concat(computeDiscardKey(binding), encodeEpoch(recovery)), discardTag))
+			markers = append(markers, newDiscardMarker(computeDiscardKey(binding), recovery))
 		}
 	}
 	return t.Merge(slices.Concat(markers[max(0, len(markers)-selected.computeDiscardedEntryLimit()):]...))
+}
+
+// MarkDiscardedSelections returns t with a discard marker for each release of discarded that the history of selected
+// binds too, and that a command outside that history has selected, such as a rollback. recovery is as in MarkDiscarded.
+func (t NameTable) MarkDiscardedSelections(selected, discarded *Record, recovery Position) NameTable {
+	selectedSegments, discardedSegments := selected.listSegments(), discarded.listSegments()
+	isDiscardedPosition := func(position Position) bool {
+		return slices.ContainsFunc(discardedSegments, func(segment Segment) bool {
+			return segment.spansPosition(position) &&
+				!slices.ContainsFunc(selectedSegments, func(own Segment) bool { return own.hasEpochOf(segment) && own.spansPosition(position) })
+		})
+	}
+	var markers []NameTable
+	for _, channel := range discarded.State.ListChannelNames() {
+		isSkipped := map[string]bool{} // by key
+		for _, release := range selected.State.GetChannel(channel).listCommittedReleases() {
+			isSkipped[string(computeSelectionKey(channel, &release))] = true
+		}
+		for _, release := range discarded.State.GetChannel(channel).listCommittedReleases() {
+			key := computeSelectionKey(channel, &release)
+			if isSkipped[string(key)] || !isDiscardedPosition(release.Position) && !isDiscardedPosition(release.SelectedPosition) {
+				continue
+			}
+			if binding, _ := selected.State.Names.FindBinding(channel, release.Name); binding.HasDigest(release.ManifestDigest) {
+				isSkipped[string(key)], markers = true, append(markers, newDiscardMarker(key, recovery))
+			}
+		}
+	}
+	return t.Merge(slices.Concat(markers[:min(len(markers), t.computeDiscardedEntryLimit())]...))
 }
 
 // DiscardMarkers holds the encoded epoch of each discard marker of a NameTable, by key.
@@ -65,14 +95,39 @@ func (t NameTable) IndexDiscardMarkers() DiscardMarkers {
 	return markers
 }
 
-// IsDiscarded reports whether only a discarded history has committed release in channel, and no command has selected it since the recovery.
+// IsDiscarded reports whether only a discarded history has committed or selected release in channel, and no command has selected it since the recovery.
 func (m DiscardMarkers) IsDiscarded(channel string, release *Release) bool {
+	return m.FindRecoveryEpoch(channel, release) != Position{}
+}
+
+// FindRecoveryEpoch returns the generation and the epoch of the recovery that has discarded release, or zero unless IsDiscarded.
+func (m DiscardMarkers) FindRecoveryEpoch(channel string, release *Release) Position {
 	if len(m) == 0 {
-		return false
+		return Position{}
 	}
 	digest := release.JoinVariants().ManifestDigest
-	epoch, isMarked := m[string(computeDiscardKey(slices.Concat(computeNameKey(channel, release.Name), digest[:namePrefixSize])))]
-	return isMarked && bytes.Compare(encodeEpoch(release.Position), epoch) < 0 && bytes.Compare(encodeEpoch(release.SelectedPosition), epoch) < 0
+	bindingKey := computeDiscardKey(slices.Concat(computeNameKey(channel, release.Name), digest[:namePrefixSize]))
+	for _, key := range [][]byte{bindingKey, computeSelectionKey(channel, release)} {
+		epoch, isMarked := m[string(key)]
+		if isMarked && bytes.Compare(encodeEpoch(release.Position), epoch) < 0 && bytes.Compare(encodeEpoch(release.SelectedPosition), epoch) < 0 {
+			return Position{Generation: uint64(binary.BigEndian.Uint32(epoch)), Epoch: uint64(binary.BigEndian.Uint32(epoch[4:]))}
+		}
+	}
+	return Position{}
+}
+
+func newDiscardMarker(key []byte, recovery Position) NameTable {
+	return binary.BigEndian.AppendUint32(slices.Concat(key, encodeEpoch(recovery)), discardTag)
+}
+
+func computeSelectionKey(channel string, release *Release) []byte {
+	selection := []byte(channel + "/" + release.Name)
+	for _, position := range []Position{release.Position, release.SelectedPosition} {
+		for _, field := range []uint64{position.Generation, position.Epoch, position.Sequence, position.Nonce} {
+			selection = binary.BigEndian.AppendUint64(selection, field)
+		}
+	}
+	return computeDiscardKey(selection)
 }
 
 func isDiscardMarker(entry NameTable) bool {

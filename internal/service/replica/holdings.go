@@ -222,7 +222,7 @@ func (l releaseList) addHoldings(holdings []Holding, state record.State) release
 	type key struct{ channel, name string }
 	isActivated, isListed := map[key]bool{}, map[record.Position]bool{}
 	markListed := func(entry *listEntry) {
-		if isListed[entry.Position] = true; !entry.isUpload && !entry.isOnlyStaged {
+		if isListed[entry.Position] = true; !entry.isUpload && !entry.isOnlyStaged && !entry.isDiscarded() {
 			isActivated[key{entry.channel, entry.Name}] = true
 		}
 	}

@@ -209,3 +209,41 @@ func TestDiscardedReleasesRankBelowAllOthers(t *testing.T) {
 	f.publishRelease("a", "v4")
 	require.Equal(t, []string{"v4", "v3", "x1"}, listRetained())
 }
+
+func TestDiscardedReleaseExpiresOnlyByCommitsAfterTheRecovery(t *testing.T) {
+	f := newDecisionFixture("a")
+	discarded := *f.publishRelease("a", "x")
+	f.state.Position = record.Position{Epoch: 1}
+	var selected record.NameTable
+	for _, name := range []string{"v1", "v2", "v3"} {
+		selected = selected.Bind("a", *f.publishRelease("a", name))
+	}
+	f.state.Position = record.Position{Epoch: 2, Sequence: 1}
+	markers := selected.Bind("a", discarded).MarkDiscarded(selected, nil, f.state.Position).IndexDiscardMarkers()
+	listRetained := func() []string { return listNames(f.list.markDiscarded(markers).listNewest("a", 2)) }
+	moved := *f.state.Channels["a"].Active
+	moved.Position, moved.ContinuedPosition = f.state.Position, moved.Position
+	f.list = f.list.addChannel("a", record.Channel{Active: &moved}, 2, f.now)
+	require.Equal(t, []string{"v3", "v2", "x"}, listRetained())
+	f.publishRelease("a", "v4")
+	require.Equal(t, []string{"v4", "v3", "x"}, listRetained())
+	f.publishRelease("a", "v5")
+	require.Equal(t, []string{"v5", "v4"}, listRetained())
+}
+
+func TestDiscardedRollbackLeavesTheRanksOfTheSelectedHistory(t *testing.T) {
+	for target, expected := range map[string][]string{"v1": {"v4", "v3", "v2", "v1"}, "v2": {"v4", "v3", "v2"}} {
+		f := newDecisionFixture("a")
+		var recent []record.Release
+		for _, name := range []string{"v1", "v2", "v3", "v4"} {
+			recent = slices.Insert(recent, 0, *f.publishRelease("a", name))
+			f.state.Names = f.state.Names.Bind("a", recent[0])
+		}
+		selected := &record.Record{State: f.state.Clone()}
+		f.state.Position = record.Position{Epoch: 1}
+		f.publishRelease("a", target)
+		markers := f.state.Names.MarkDiscardedSelections(selected, &record.Record{State: f.state}, record.Position{Epoch: 2, Sequence: 1}).IndexDiscardMarkers()
+		list := f.list.markDiscarded(markers).addChannel("a", record.Channel{Active: &recent[0], Recent: recent[:3]}, 3, f.now).markDiscarded(markers)
+		require.Equal(t, expected, listNames(list.listNewest("a", 3)), "rollback to %s", target)
+	}
+}
