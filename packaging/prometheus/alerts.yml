@@ -73,7 +73,7 @@ groups:
           summary: The health check fails on {{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }}.
 
       - alert: RackswarmPlanRolledBack
-        expr: max by (channel) (rackswarm_fleet_plan_rolled_back) == 1 unless (max by (channel) (rackswarm_fleet_plan_rolled_back offset 1h) == 1 unless max by (channel) (changes(rackswarm_fleet_plan_rolled_back[1h])) > 0)
+        expr: max by (channel) (rackswarm_fleet_plan_rolled_back) == 1 unless (max by (channel) (rackswarm_fleet_plan_rolled_back offset 1h) == 1 unless max by (channel) (changes(rackswarm_fleet_plan_rollback_sequence[1h]) or changes(rackswarm_fleet_plan_rolled_back[1h])) > 0)
         labels: {severity: warning}
         annotations:
           summary: A deployment has failed and rolled back within the last hour. rackswarm releases names it.

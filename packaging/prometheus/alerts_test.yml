@@ -114,6 +114,19 @@ tests:
       - eval_time: 200m
         alertname: RackswarmPlanRolledBack
 
+  - name: a second rollback between two scrapes alerts
+    interval: 1m
+    input_series:
+      - {series: rackswarm_fleet_plan_rolled_back, values: 1x200}
+      - {series: rackswarm_fleet_plan_rollback_sequence, values: 3x120 4x80}
+    alert_rule_test:
+      - eval_time: 125m
+        alertname: RackswarmPlanRolledBack
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A deployment has failed and rolled back within the last hour. rackswarm releases names it.
+
   - name: dead services alert, and the rollback of a plan does for an hour
     interval: 1m
     input_series:

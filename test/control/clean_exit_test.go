@@ -8,6 +8,7 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 // restartCleanly stops the agent by SIGTERM, and starts it after gap.
@@ -110,4 +111,14 @@ func TestUnheardExitInALaterStepSuspendsNoPlan(t *testing.T) {
 	w.servers[3].stopProcess()
 	w.restartTrackers(w.backUpTrackers())
 	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestCleanExitThatNoTrackerHearsFailsNoGoodPlan(t *testing.T) {
+	w := newWorld(t, 1, nil, 3, 1)
+	w.deployUntilBaking(newRackPlan())
+	w.runFor(time.Second)
+	w.servers[0].side = 1
+	w.servers[0].stopProcess()
+	w.restartTrackers(w.backUpTrackers())
+	knownissue.ExpectFailure(t, "a clean exit while every tracker is down rolls back a good release", w.waitForResult("v2") == rollout.ResultRolledBack)
 }

@@ -57,12 +57,13 @@ func TestClearHaltEndsTheWaitForExpiredServers(t *testing.T) {
 	w.requireSuccess("v2")
 }
 
-func TestReleaseThatEndsEphemeralServersReachesTwoOfARack(t *testing.T) {
-	for _, kind := range []defectKind{defectKillsHost, defectStopsAgent} {
+func TestReleaseThatEndsEphemeralServersHaltsItsRack(t *testing.T) {
+	// An expired server keeps its slot, and one that has announced its exit does not.
+	for kind, expectedCount := range map[defectKind]int{defectKillsHost: 1, defectStopsAgent: 2} {
 		w := newWorld(t, 1, nil, 6)
 		w.makeEphemeral(3 * time.Second)
 		w.publishAndSettle("v2", defect{kind: kind})
-		require.Len(t, w.attempts["v2"], 2, "defect %d", kind)
+		require.Len(t, w.attempts["v2"], expectedCount, "defect %d", kind)
 		require.True(t, w.findRollout("v2").IsHalted())
 	}
 }

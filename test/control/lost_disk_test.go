@@ -120,3 +120,20 @@ func TestCopyOfACanaryEndsNoBakeAfterTheTrackersRestart(t *testing.T) {
 		require.Zero(t, w.findRollout("v2").StepIndex)
 	})
 }
+
+func TestHaltOutlastsARebuiltServerAndThenTheDisksOfTheTrackers(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 2, 2), newRackPlan()
+	plan.RollsBack = false
+	w.deployUntilBaking(plan)
+	w.servers[0].killProcess()
+	w.servers[0].startProcess()
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.servers[0].restartCleanly(time.Second, true)
+	w.runFor(time.Minute)
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	w.runFor(quiescenceTime)
+	require.Equal(t, []string{"r0-0", "r0-1"}, w.listAttemptedNames("v2"))
+	w.requireCommit(record.ActionClearHalt, w.clearHalt)
+	w.requireSuccess("v2")
+	require.Equal(t, "v2", w.servers[0].machine.Current.Name)
+}

@@ -135,3 +135,26 @@ func TestPlanFailsOnMostOfTheServersThatAStepAdds(t *testing.T) {
 	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
 	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
 }
+
+func TestScaleInLowersNoToleratedPercentage(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 2, 2), newRackPlan()
+	w.makeEphemeral(defaultExpireAfter)
+	plan.MaxFailurePercent, w.defects["v2"] = 25, defect{kind: defectFailsHook, serverName: "r0-0"}
+	w.deployUntilBaking(plan)
+	w.servers[3].stopProcess()
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestToleratedFailuresHaltNoFallbackOfTheNextPlan(t *testing.T) {
+	w := newWorld(t, 1, nil, 2, 6)
+	late := w.findServer("r1-5")
+	late.stopProcess()
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second, MaxFailureCount: 2}))
+	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+	w.findServer("r1-0").servedName, w.findServer("r1-1").servedName = "", ""
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v3", newRackPlan()))
+	late.startProcess()
+	w.runFor(time.Minute)
+	require.Equal(t, "v2", late.servedName)
+}

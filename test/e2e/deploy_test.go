@@ -123,6 +123,7 @@ func TestPlanRollsBackWithoutItsCommand(t *testing.T) {
 	fleet.RequireActive(good)
 	require.Equal(t, []string{"agent-2 v2", "agent-2 v1"}, fleet.log.readLines()[3:])
 	require.Contains(t, fetchText(t, "http://"+fleet.metrics+"/metrics"), "rackswarm_fleet_plan_rolled_back 1")
+	require.Regexp(t, "rackswarm_fleet_plan_rollback_sequence [1-9]", fetchText(t, "http://"+fleet.metrics+"/metrics"))
 
 	require.NoError(t, os.Remove(string(degraded)))
 	fleet.publishRelease("v2", "--stage", "--wait")

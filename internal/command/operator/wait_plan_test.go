@@ -48,14 +48,19 @@ func TestRollbackOfAPlanEndsWithoutAServerThatHasNoVariant(t *testing.T) {
 }
 
 func TestLaterReleaseOnTheServersOfAStepSupersedesThePlan(t *testing.T) {
-	channel := newPlannedChannel(earlier)
-	channel.Staged, channel.Canaries = later, []record.Selector{{Server: "a"}}
-	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("a", fixture.WithActive(later, fleetstatus.HookSucceeded)), fixture.NewServer("b", fixture.WithSealed(awaited)))
-	state := fixture.EditRollout(snapshot, awaited)
-	state.IsBaking, state.MissingCount = true, 1
-	_, err := runPlanWait(t, channel, snapshot)
-	require.ErrorIs(t, err, ErrSuperseded)
-	require.Equal(t, fleetstatus.ConditionStalled, snapshot.DescribeRollout(record.DefaultChannel, awaited).Condition.Kind)
+	for _, hookState := range []fleetstatus.HookState{fleetstatus.HookSucceeded, fleetstatus.HookFailed} {
+		channel := newPlannedChannel(earlier)
+		channel.Staged, channel.Canaries = later, []record.Selector{{Server: "a"}}
+		snapshot := fixture.NewSnapshot(channel, fixture.NewServer("a", fixture.WithActive(later, hookState)), fixture.NewServer("b", fixture.WithSealed(awaited)))
+		state := fixture.EditRollout(snapshot, awaited)
+		state.IsBaking, state.MissingCount = true, 1
+		if report := snapshot.ListServers(record.DefaultChannel)[0].Report.FindChannel(record.DefaultChannel); hookState == fleetstatus.HookFailed {
+			report.FailedRelease, report.FailedPosition = later.Name, later.Position
+		}
+		_, err := runPlanWait(t, channel, snapshot)
+		require.ErrorIs(t, err, ErrSuperseded)
+		require.Equal(t, fleetstatus.ConditionStalled, snapshot.DescribeRollout(record.DefaultChannel, awaited).Condition.Kind)
+	}
 }
 
 func TestResultOfAPlanNamesItsUnreachableEphemeralServers(t *testing.T) {

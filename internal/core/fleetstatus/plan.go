@@ -23,7 +23,7 @@ type Plan struct {
 	RollsBack       bool   `json:"rolls_back"`
 	// LacksServers is set while the current step cannot finish, because too many of its servers are absent, cordoned, removed or on a later release.
 	LacksServers bool `json:"lacks_servers"`
-	// LaterRelease is set if the step cannot finish since most of its servers run that release.
+	// LaterRelease is set if the step cannot finish since most of its servers run that release, or have failed on it.
 	LaterRelease string `json:"-"`
 
 	hasReachableServer bool
@@ -61,11 +61,14 @@ func (s *Snapshot) DescribePlan(channelName string, plan *record.Plan) *Plan {
 	return described
 }
 
-// findLaterRelease returns the name of a release above position if most of servers have loaded one, or "".
+// findLaterRelease returns the name of a release above position if most of servers have loaded one or have failed on one, or "".
 func findLaterRelease(servers []*NodeStatus, channelName string, position record.Position) (name string) {
 	laterCount := 0
 	for _, server := range servers {
-		if report := cmp.Or(server.Report.FindChannel(channelName), &ChannelReport{}).ToControllerReport(); report.IsLoaded && report.RunningPosition.Compare(position) > 0 {
+		switch report := cmp.Or(server.Report.FindChannel(channelName), &ChannelReport{}).ToControllerReport(); {
+		case report.FailedPosition.Compare(position) > 0:
+			name, laterCount = report.FailedName, laterCount+1
+		case report.IsLoaded && report.RunningPosition.Compare(position) > 0:
 			name, laterCount = report.RunningName, laterCount+1
 		}
 	}
@@ -79,7 +82,7 @@ func findLaterRelease(servers []*NodeStatus, channelName string, position record
 func (p *Plan) describeShortage() string {
 	switch {
 	case p.LaterRelease != "":
-		return p.DescribeProgress() + "; activate that release, or run rollback"
+		return p.DescribeProgress() + "; activate that release if it works, publish a fix, or run rollback"
 	case p.hasReachableServer:
 		return p.DescribeProgress() + "; start the others, cordon them, or run clear-halt for those that have expired"
 	default:

@@ -90,6 +90,7 @@ func (p *pass) advanceChannel() {
 	if p.followRecord(); lacksHistory {
 		p.addRollout(active.Position, active.Name).LacksHistory = true
 	}
+	p.updateToleratedCount()
 	p.restorePlan()
 	p.addHooklessCanaries()
 	p.applyClearHalt()

@@ -197,6 +197,9 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 	}
 	own, effective := rollout.Entries[member.Name], c.getEffectiveEntry(rollout, member.Name)
 	hasActivated := (own.Phase == PhaseObserved || own.Phase == PhaseConfirmed) && !report.hasWrongVariant()
+	if own.Cause != "" && report.RunningName == "" && rollout.GetHalt(member.Location) != HaltNone {
+		hasActivated = false // With the release, its new disk would show a success to trackers that lose their state.
+	}
 	isInLaterStep := plan != nil && plan.FindStepIndex(member) > rollout.StepIndex
 	switch {
 	case own.Phase == PhaseGranted && (own.hasGrant() || report.RunningPosition == release.Position), hasActivated:

@@ -125,7 +125,7 @@ func (p *pass) occupiesSlot(rollout *Rollout, server *Server) bool {
 	if !server.IsReachable {
 		entry := p.getEffectiveEntry(rollout, server.Name)
 		isSuspected := entry.IsSilent() || entry.isMonitored() && entry.Presence != PresenceDeparted
-		isCountedByPlan := entry.Presence == PresenceLost && findPlan(p.channel, rollout.Position) != nil
+		isCountedByPlan := entry.Presence == PresenceLost && (findPlan(p.channel, rollout.Position) != nil || rollout.Result == ResultSucceeded && rollout.ToleratedCount > 0)
 		if isSuspected && !isCountedByPlan && !entry.IsExempt && !p.isTrusted(rollout) && getMaxFailureCount(p.racks[server.Location]) > 0 {
 			return true
 		}

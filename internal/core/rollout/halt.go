@@ -120,20 +120,21 @@ func (p *pass) isFinal(rollout *Rollout, failure Failure) bool {
 // tolerates failures. Only that limit gives it HaltFailed, so a plan never fails in one rack alone.
 func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 	plan, byRack := findPlan(p.channel, rollout.Position), map[topology.Location][]Failure{}
-	isPlanned := plan != nil && (rollout.Result == ResultNone || len(failures) <= p.getToleratedCount(plan))
+	isPlanned := plan != nil && rollout.Result == ResultNone || rollout.Result == ResultSucceeded && len(failures) <= rollout.ToleratedCount
 	for _, failure := range failures {
 		byRack[failure.Location] = append(byRack[failure.Location], failure)
 	}
 	for location, rackFailures := range byRack {
 		maxCount := getMaxFailureCount(p.racks[location])
 		silentCount := countFunc(rackFailures, func(failure Failure) bool {
-			return failure.IsSilent() && p.byName[failure.NodeName] != nil && (!isPlanned || halt == HaltSuspended && failure.Presence != PresenceLost)
+			return failure.IsSilent() && (p.byName[failure.NodeName] != nil || mayRunAfter(p.findRemovalCause(failure.NodeName))) &&
+				(!isPlanned || halt == HaltSuspended && failure.Presence != PresenceLost)
 		})
 		if maxCount > 0 && (!isPlanned && len(rackFailures) >= maxCount || silentCount >= p.computeSlotCount(rollout, location)) {
 			rollout.setRackHalt(location, halt)
 		}
 	}
-	if isPlanned && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) {
+	if isPlanned && plan != nil && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) {
 		rollout.Halt = halt
 	}
 }
@@ -161,7 +162,7 @@ func (p *pass) exceedsFleetLimit(rollout *Rollout, failures []Failure) bool {
 // most of its current step, or of the servers that this step adds to the earlier ones.
 func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 	plan := p.channel.GetPlan()
-	if len(failures) > p.getToleratedCount(plan) {
+	if len(failures) > rollout.ToleratedCount {
 		return true
 	}
 	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.
@@ -187,8 +188,17 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 		rollout.Result == ResultNone && hasMostlyFailed(func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex })
 }
 
-func (p *pass) getToleratedCount(plan *record.Plan) int {
-	return max(plan.MaxFailureCount, len(p.servers)*plan.MaxFailurePercent/100)
+// updateToleratedCount applies the percentage of the plan to the highest number of servers so far.
+func (p *pass) updateToleratedCount() {
+	plan := p.channel.GetPlan()
+	if plan == nil {
+		return
+	}
+	rollout := p.FindRollout(plan.ReleasePosition)
+	if plan.MaxFailurePercent == 0 {
+		rollout.ToleratedCount = 0
+	}
+	rollout.ToleratedCount = max(rollout.ToleratedCount, plan.MaxFailureCount, len(p.servers)*plan.MaxFailurePercent/100)
 }
 
 // getMaxFailureCount returns the lowest positive Report.MaxFailureCount of servers, or 0.

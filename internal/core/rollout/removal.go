@@ -5,11 +5,8 @@ import "rackswarm/internal/core/membership"
 // applyRemoval returns the entry of a server that Input.Servers lacks. Its failure stays. Unless an operator
 // or a clean exit has removed it, it may still run, so it counts like any other unreachable server.
 func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entry {
-	cause := membership.RemovalUnknown
-	if p.input.FindRemovalCause != nil {
-		cause = p.input.FindRemovalCause(nodeName)
-	}
-	mayRun := cause == membership.RemovalUnknown || cause == membership.RemovalExpired
+	cause := p.findRemovalCause(nodeName)
+	mayRun := mayRunAfter(cause)
 	hasLeftCleanly := entry.Presence == PresenceDeparted || cause == membership.RemovalDeparted && entry.Phase == PhaseObserved
 	switch {
 	case cause == membership.RemovalUnknown && p.input.ListeningTime < SilenceTimeout: // A new leader may lack the name.
@@ -32,4 +29,16 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 		return Entry{}
 	}
 	return entry
+}
+
+func (p *pass) findRemovalCause(nodeName string) membership.RemovalCause {
+	if p.input.FindRemovalCause == nil {
+		return membership.RemovalUnknown
+	}
+	return p.input.FindRemovalCause(nodeName)
+}
+
+// mayRunAfter reports whether a server may still run after a removal with cause.
+func mayRunAfter(cause membership.RemovalCause) bool {
+	return cause == membership.RemovalUnknown || cause == membership.RemovalExpired
 }

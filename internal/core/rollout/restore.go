@@ -80,7 +80,7 @@ func (p *pass) awaitsLostProgress(rollout *Rollout, failures []Failure) bool {
 	unheardCount := countFunc(p.servers, func(server *Server) bool {
 		return !server.IsReachable && rollout.Entries[server.Name].Phase == PhaseUnknown && !p.fleet.IsCordoned(server.Name)
 	})
-	return unheardCount > 0 && (2*unheardCount >= len(p.servers) || len(failures) <= p.getToleratedCount(plan))
+	return unheardCount > 0 && (2*unheardCount >= len(p.servers) || len(failures) <= rollout.ToleratedCount)
 }
 
 // renameRollouts applies the names that a recovery has given to discarded releases, so that no other release inherits their failures.

@@ -123,6 +123,8 @@ type Rollout struct {
 	IsBaking bool
 	// MissingCount is the number of healthy servers that the step of a plan lacks, while it has none left to activate.
 	MissingCount int
+	// ToleratedCount is the limit of failures of its plan. It outlasts the plan, and a scale-in does not lower it.
+	ToleratedCount int
 	// Halt applies to every rack. RackHalts omits HaltNone.
 	Halt      Halt
 	RackHalts map[topology.Location]Halt

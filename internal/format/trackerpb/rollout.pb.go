@@ -422,6 +422,7 @@ type RolloutChange struct {
 	HaltClearedPosition *recordpb.Position     `protobuf:"bytes,11,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
 	LacksHistory        bool                   `protobuf:"varint,12,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	MissingCount        uint32                 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	ToleratedCount      uint32                 `protobuf:"varint,14,opt,name=tolerated_count,json=toleratedCount,proto3" json:"tolerated_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -543,6 +544,13 @@ func (x *RolloutChange) GetLacksHistory() bool {
 func (x *RolloutChange) GetMissingCount() uint32 {
 	if x != nil {
 		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *RolloutChange) GetToleratedCount() uint32 {
+	if x != nil {
+		return x.ToleratedCount
 	}
 	return 0
 }
@@ -967,7 +975,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xc7\x04\n" +
+	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xf0\x04\n" +
 	"\rRolloutChange\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12\x16\n" +
@@ -984,7 +992,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	" \x01(\bR\x0fpredatesCluster\x12Q\n" +
 	"\x15halt_cleared_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12#\n" +
 	"\rlacks_history\x18\f \x01(\bR\flacksHistory\x12#\n" +
-	"\rmissing_count\x18\r \x01(\rR\fmissingCount\"\x83\x02\n" +
+	"\rmissing_count\x18\r \x01(\rR\fmissingCount\x12'\n" +
+	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\"\x83\x02\n" +
 	"\rChannelChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12Q\n" +
 	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12J\n" +

@@ -127,6 +127,7 @@ func collectChannel(channel *fleetstatus.Channel, listGroups groupLister, sendGa
 		healthMetric   = newChannelMetric("fleet_unhealthy_servers", "Reachable servers whose health check fails.", "site", "rack")
 		stepMetric     = newChannelMetric("fleet_plan_step", "Current step of the running plan, counted from 1, or 0 without one.")
 		rollbackMetric = newChannelMetric("fleet_plan_rolled_back", "1 while the active release is the rollback of a failed plan.")
+		sequenceMetric = newChannelMetric("fleet_plan_rollback_sequence", "Sequence number of the active release while it is the rollback of a failed plan, or 0.")
 		stoppedMetric  = newChannelMetric("fleet_rollout_stopped", "1 while the rollout of any release of the channel is in the condition.", "condition")
 	)
 	if release := channel.Target.Release; release != nil {
@@ -136,14 +137,18 @@ func collectChannel(channel *fleetstatus.Channel, listGroups groupLister, sendGa
 		isStopped := slices.ContainsFunc(channel.Rollouts, func(rollout *fleetstatus.Rollout) bool { return rollout.Condition.Kind == kind })
 		sendGauge(stoppedMetric, countIf(isStopped), string(kind))
 	}
-	var stepNumber int64
+	var stepNumber, rollbackSequence int64
 	for _, rollout := range channel.Rollouts {
 		if rollout.Plan != nil {
 			stepNumber = int64(rollout.Plan.StepNumber)
 		}
+		if rollout.Role == fleetstatus.RoleActive && channel.RolledBackRelease != "" {
+			rollbackSequence = int64(rollout.Release.Position.Sequence)
+		}
 	}
 	sendGauge(stepMetric, stepNumber)
 	sendGauge(rollbackMetric, countIf(channel.RolledBackRelease != ""))
+	sendGauge(sequenceMetric, rollbackSequence)
 	missingBytes, isQueued := map[*fleetstatus.NodeStatus]int64{}, map[string]bool{}
 	for _, rollout := range channel.Rollouts {
 		for _, server := range rollout.ListServers(func(server *fleetstatus.Node) bool { return server.Phase == fleetstatus.PhaseDownloading }) {
