@@ -6,8 +6,10 @@
 
 **Cause.** Only the loop after the first read waited for trackers, and took stdout from the result document.
 
-**Fix.** Both now hold from the start.
+**Fix.** Both now hold from the start. A later tester found two more routes, which are fixed too: a usage error printed the document, and `--after` failed if the first tracker to return was behind. The command now waits for that event while the group does not work.
 
 **Left.** An empty `--after` still means none, since the manual's command passes that for an empty file.
 
-**Test.** `TestEventsFollowWaitsForATrackerAndPrintsOnlyEvents`.
+**Tests.** `TestEventsFollowWaitsForATrackerAndPrintsOnlyEvents` and `TestEventsFollowWaitsForATrackerThatHasTheLastEvent`.
+
+`TestEventsFollowNeitherLosesNorRepeatsAcrossTheLossOfTheLeader` failed once with an extra `confirm`: it killed the leader before `deploy` had its answer, so the command rightly repeated itself. It now waits for that answer.

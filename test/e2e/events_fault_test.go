@@ -40,12 +40,37 @@ func TestEventsFollowWaitsForATrackerAndPrintsOnlyEvents(t *testing.T) {
 	result := fleet.Run("events", "--follow", "--json", "--after", "unknown")
 	result.RequireFailure(t, 1, "no tracker that answered has this event")
 	require.Empty(t, result.Stdout)
+	result = fleet.Run("events", "--follow", "--json", "--since", "invalid")
+	result.RequireFailure(t, 2)
+	require.Empty(t, result.Stdout)
 
 	fleet.Trackers[0].Stop()
 	follower := fleet.StartCommand("events", "--follow", "--json")
 	follower.WaitForStderr("waiting for a tracker")
 	fleet.Trackers[0].Start()
 	waitForEventLine(t, &follower.stdout, "publish v1")
+}
+
+func TestEventsFollowWaitsForATrackerThatHasTheLastEvent(t *testing.T) {
+	t.Parallel()
+	fleet := startEventFleet(t)
+	fleet.waitForLeadingTracker()
+	fleet.Trackers[0].Stop()
+	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
+	listed := fleet.waitForEvent("rollout_succeeded v2")
+	for _, tracker := range fleet.Trackers[1:] {
+		tracker.Stop()
+	}
+	fleet.Trackers[0].Start()
+	fleet.Trackers[0].WaitForStderr("caught up")
+	follower := fleet.StartCommand("events", "--follow", "--json", "--after", listed[len(listed)-1].ID)
+	follower.WaitForStderr("waiting for a tracker")
+	for _, tracker := range fleet.Trackers[1:] {
+		tracker.Start()
+	}
+	fleet.waitForLeadingTracker()
+	fleet.MustRun("pause")
+	require.Equal(t, []string{"pause"}, summarizeEvents(waitForEventLine(t, &follower.stdout, "pause")))
 }
 
 func TestRotationIsNotLoggedUnderThePreviousSigner(t *testing.T) {

@@ -159,6 +159,7 @@ func TestEventsFollowNeitherLosesNorRepeatsAcrossTheLossOfTheLeader(t *testing.T
 	follower := fleet.StartCommand("events", "--follow", "--json")
 	deploy := fleet.StartCommand("deploy", WriteRelease(t, 2, smallSize), "--name", "v2", "--step", "server=agent-2", "--bake", "0s")
 	waitForEventLine(t, &follower.stdout, "step_started v2")
+	deploy.WaitForStderr("step 1 of 2") // Without its tracker's answer, the command would commit a second record.
 
 	leader := fleet.waitForLeadingTracker()
 	leader.Kill()

@@ -23,6 +23,11 @@ type eventsCommand struct {
 	Since  duration `help:"Start with the events recorded within this time, such as 24h. Default: every retained event." placeholder:"DURATION"`
 }
 
+// followsEvents reports whether args, which the parser may have refused, select a stream of events. That has no result document.
+func followsEvents(args []string) bool {
+	return slices.Contains(args, "events") && slices.Contains(args, "--follow")
+}
+
 func (c *eventsCommand) Run(ctx context.Context, environment *environment) error {
 	printEvent := func(event *events.Event) error {
 		_, err := fmt.Fprintln(environment.stdout, event.FormatLine())
@@ -37,13 +42,7 @@ func (c *eventsCommand) Run(ctx context.Context, environment *environment) error
 		return err
 	}
 	reader := client.NewEventReader()
-	batch, err := readRetainedEvents(ctx, environment, client, reader)
-	for hasWarned := false; c.Follow && errors.Is(err, trackerclient.ErrUnreachable) && wakeup.Sleep(ctx, time.Second); hasWarned = true {
-		if !hasWarned {
-			environment.warnf("waiting for a tracker: %v", err)
-		}
-		batch, err = readRetainedEvents(ctx, environment, client, reader)
-	}
+	batch, err := c.readRetainedEvents(ctx, environment, client, reader)
 	if err != nil {
 		return err
 	}
@@ -60,21 +59,44 @@ func (c *eventsCommand) Run(ctx context.Context, environment *environment) error
 	return environment.printResult(text.String(), map[string]any{"format_version": fleetstatus.FormatVersion, "events": append([]*events.Event{}, batch...)})
 }
 
-func readRetainedEvents(ctx context.Context, environment *environment, client *trackerclient.Client, reader *trackerclient.EventReader) ([]*events.Event, error) {
-	head, err := client.GetHead(ctx) // It refuses the trackers of two fleets.
-	if err != nil {
-		return nil, err
+// readRetainedEvents returns the first events of reader. With --follow, it waits while no tracker answers, and
+// while those that do lack the event of --after and have no working group.
+func (c *eventsCommand) readRetainedEvents(ctx context.Context, environment *environment, client *trackerclient.Client, reader *trackerclient.EventReader,
+) (retained []*events.Event, err error) {
+	for hasWarned := false; ; hasWarned = true {
+		head, err := client.GetHead(ctx) // It refuses the trackers of two fleets.
+		if err == nil {
+			var batch []*events.Event
+			batch, err = reader.ReadEvents(ctx)
+			retained = append(retained, batch...)
+		}
+		if err == nil && head.GroupProblem != "" {
+			if c.Follow && c.After != "" && c.findAfter(retained) < 0 {
+				err = fmt.Errorf("the trackers with event %q may be %w: %s", c.After, trackerclient.ErrUnreachable, head.GroupProblem)
+			} else {
+				environment.warnf("the newest events may be missing: %s", head.GroupProblem)
+			}
+		}
+		if !c.Follow || !errors.Is(err, trackerclient.ErrUnreachable) {
+			return retained, err
+		}
+		if !hasWarned {
+			environment.warnf("waiting for a tracker: %v", err)
+		}
+		if !wakeup.Sleep(ctx, time.Second) {
+			return nil, err
+		}
 	}
-	if head.GroupProblem != "" {
-		environment.warnf("the newest events may be missing: %s", head.GroupProblem)
-	}
-	return reader.ReadEvents(ctx)
+}
+
+func (c *eventsCommand) findAfter(retained []*events.Event) (index int) {
+	return slices.IndexFunc(retained, func(event *events.Event) bool { return event.ID == c.After })
 }
 
 // skipEarlierEvents applies --after and --since to the retained events.
 func (c *eventsCommand) skipEarlierEvents(retained []*events.Event) ([]*events.Event, error) {
 	if c.After != "" {
-		index := slices.IndexFunc(retained, func(event *events.Event) bool { return event.ID == c.After })
+		index := c.findAfter(retained)
 		if index < 0 {
 			return nil, fmt.Errorf("--after %q: no tracker that answered has this event; if it has expired, later ones may have too, so omit --after", c.After)
 		}

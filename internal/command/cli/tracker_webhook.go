@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -15,15 +16,19 @@ import (
 // webhookFlags are those of a tracker that posts events.
 type webhookFlags struct {
 	Webhook          string `help:"Post each event to this URL as JSON. Give every tracker the same one, and keep a secret one off the command line." placeholder:"URL"`
-	WebhookTokenFile string `help:"Send the content of this file to --webhook as a bearer token. It is read for each request." placeholder:"FILE"`
+	WebhookTokenFile string `help:"Send the content of this file to --webhook as a bearer token. A regular file is read for each request." placeholder:"FILE"`
 }
 
 // loadWebhook returns nil without --webhook.
 func (f webhookFlags) loadWebhook() (webhook *eventlog.Webhook, err error) {
-	if _, err := f.readToken(); err != nil || f.Webhook+f.WebhookTokenFile == "" {
+	readToken := f.readToken
+	if status, err := os.Stat(f.WebhookTokenFile); err == nil && !status.Mode().IsRegular() { // A pipe has its content only once.
+		readToken = sync.OnceValues(readToken)
+	}
+	if _, err := readToken(); err != nil || f.Webhook+f.WebhookTokenFile == "" {
 		return nil, err
 	}
-	if webhook, err = eventlog.NewWebhook(f.Webhook, f.readToken); err != nil {
+	if webhook, err = eventlog.NewWebhook(f.Webhook, readToken); err != nil {
 		return nil, fmt.Errorf("--webhook: %w", err)
 	}
 	return webhook, nil

@@ -34,6 +34,8 @@ const (
 	manifestRequestTimeout = 5 * time.Second
 )
 
+var errOfferChanged = errors.New("a holder offers the pieces under another ID")
+
 // A download is the swarm's side of one pull.
 type download struct {
 	Config
@@ -46,6 +48,7 @@ type download struct {
 	stop     func()
 
 	snapshot        atomic.Pointer[fleetstatus.Snapshot] // nil until the first
+	offered         atomic.Pointer[record.Release]       // release, with the ID under which its pieces are requested
 	snapshotChanged wakeup.Signal
 	stallCount      atomic.Int64
 	sources         atomic.Pointer[[]topology.Member]
@@ -63,6 +66,7 @@ func startDownload(ctx context.Context, config Config, dialer *transport.Dialer,
 		Config: config, release: release, dialer: dialer, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), snapshotChanged: wakeup.NewSignal(),
 		exchange: exchange.New(exchange.Config{Self: self, Dialer: dialer, Logger: config.Logger, IsDownloader: true}),
 	}
+	d.offered.Store(release)
 	d.sources.Store(new([]topology.Member))
 	d.document = content.ShareReleaseDocument(d.exchange, release.GetID(), release.ManifestDigest, int(release.ManifestSize), nil)
 	d.document.SetDownloading(true)
@@ -146,10 +150,11 @@ func (d *download) requestRelease(ctx context.Context, asksOrigins bool) {
 		}
 		// The timeout allows for 1 Mbit/s.
 		requestCtx, cancel := context.WithTimeout(ctx, manifestRequestTimeout+time.Duration(8*d.release.ManifestSize)*time.Microsecond)
-		encoded, err := replica.FetchManifest(requestCtx, d.dialer, source.Address, d.release.ManifestDigest)
+		encoded, holdings, err := replica.FetchManifestWithHoldings(requestCtx, d.dialer, source.Address, d.release.ManifestDigest)
 		cancel()
 		if d.recordError(ctx, err); err == nil {
 			answeredStallCount = stallCount
+			d.offered.Store(selectOfferedRelease(d.offered.Load(), holdings))
 			d.document.Supply(encoded)
 		}
 	}
@@ -196,8 +201,17 @@ func (d *download) fetchManifest(ctx context.Context) (*manifest.Manifest, error
 
 // fetchPieces returns nil once stored is sealed.
 func (d *download) fetchPieces(ctx context.Context, stored *storage.Release, described *manifest.Manifest) error {
+	for {
+		if err := d.fetchOfferedPieces(ctx, stored, described, d.offered.Load()); !errors.Is(err, errOfferChanged) {
+			return err
+		}
+	}
+}
+
+// fetchOfferedPieces is fetchPieces while d.offered is offered.
+func (d *download) fetchOfferedPieces(ctx context.Context, stored *storage.Release, described *manifest.Manifest, offered *record.Release) error {
 	ctx, cancel := context.WithCancel(ctx)
-	id, pieces := content.GetFilesID(d.release.GetID()), newPieceWriter(d.release, described, stored, func(byteCount int) {
+	id, pieces := content.GetFilesID(offered.GetID()), newPieceWriter(offered, described, stored, func(byteCount int) {
 		d.receivedBytes.Add(int64(byteCount))
 		waitForBytes(ctx, d.limiter, byteCount)
 	})
@@ -207,6 +221,9 @@ func (d *download) fetchPieces(ctx context.Context, stored *storage.Release, des
 	defer d.exchange.RemoveContent(id)
 	defer cancel()
 	return d.pollUntilDone(ctx, func() (bool, int64, error) {
+		if d.offered.Load() != offered {
+			return false, 0, errOfferChanged
+		}
 		acquired, lost := stored.TakeChanges()
 		if d.exchange.AddPieces(id, pieces.translateIndexes(acquired)); len(lost) > 0 {
 			d.exchange.WithdrawPieces(id, pieces.translateIndexes(lost))

@@ -82,7 +82,7 @@ func pullRelease(ctx context.Context, config Config) (*Result, error) {
 	if err := release.CheckLabels(config.Labels); err != nil {
 		return nil, fmt.Errorf("%w; select one with --label", err)
 	}
-	release = withCurrentID(*release.ResolveVariant(config.Labels), head.Newest.GetState().GetChannel(config.Channel))
+	release = release.ResolveVariant(config.Labels)
 	output, err := openOutput(config.OutputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("output directory %s: %w", config.OutputDirectory, err)
@@ -134,18 +134,4 @@ func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *tracke
 		names = append(names, release.Name)
 	}
 	return nil, fmt.Errorf("unknown release %q: the recent releases of channel %q are %q", name, channel, names)
-}
-
-// withCurrentID returns content with the ID of the newest release of channel that has its manifest. Files that
-// are published again get another ID once no recent release has them, and servers offer their pieces only under that.
-func withCurrentID(content record.Release, channel record.Channel) *record.Release {
-	for index := range channel.Recent {
-		for _, recent := range record.ListContents(&channel.Recent[index]) {
-			if recent.ManifestDigest == content.ManifestDigest {
-				content.DraftDigest = recent.DraftDigest
-				return &content
-			}
-		}
-	}
-	return &content
 }

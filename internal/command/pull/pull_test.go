@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/replica"
 )
 
 func TestSourcesWidenWithEachStall(t *testing.T) {
@@ -66,12 +67,10 @@ func TestEverySourceIsAskedOnceBeforeAnyIsAskedAgain(t *testing.T) {
 	require.Equal(t, map[string]int{"a": 1, "b": 1, "c": 1, "origin": 1}, requestCounts)
 }
 
-func TestRepublishedContentIsRequestedUnderItsNewestID(t *testing.T) {
-	old := record.Release{Name: "v1", ManifestDigest: manifest.Digest{1}, DraftDigest: manifest.Digest{2}}
-	other := record.Release{Name: "v9", ManifestDigest: manifest.Digest{3}}
-	republished := record.Release{Name: "v10", ManifestDigest: old.ManifestDigest, DraftDigest: manifest.Digest{4}}
-	require.Equal(t, old.GetID(), withCurrentID(old, record.Channel{Recent: []record.Release{other}}).GetID())
-	actual := withCurrentID(old, record.Channel{Recent: []record.Release{other, republished}})
-	require.Equal(t, republished.GetID(), actual.GetID())
-	require.Equal(t, "v1", actual.Name)
+func TestRepublishedContentIsRequestedUnderTheIDOfItsHolder(t *testing.T) {
+	requested := &record.Release{Name: "v1", ManifestDigest: manifest.Digest{1}, DraftDigest: manifest.Digest{2}}
+	republished := replica.Holding{Release: record.Release{Name: "v10", ManifestDigest: requested.ManifestDigest, DraftDigest: manifest.Digest{3}}}
+	require.Same(t, requested, selectOfferedRelease(requested, nil))
+	require.Same(t, requested, selectOfferedRelease(requested, []replica.Holding{republished, {Release: *requested}}))
+	require.Equal(t, republished.GetID(), selectOfferedRelease(requested, []replica.Holding{republished}).GetID())
 }

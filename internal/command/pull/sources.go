@@ -8,6 +8,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/replica"
 )
 
 // computeDistance orders the holders for a machine at location: its rack, its site, and the rest. Origins follow
@@ -49,6 +50,17 @@ func selectNextSource(sources []topology.Member, isOrigin bool, requestCounts ma
 	source = slices.MinFunc(sources, func(a, b topology.Member) int { return requestCounts[a.Name] - requestCounts[b.Name] })
 	requestCounts[source.Name]++
 	return source, true
+}
+
+// selectOfferedRelease returns requested, unless a node has holdings of its manifest only under other IDs. Files that
+// are published again can get another ID, and a node offers their pieces only under its own.
+func selectOfferedRelease(requested *record.Release, holdings []replica.Holding) *record.Release {
+	if len(holdings) == 0 || slices.ContainsFunc(holdings, func(holding replica.Holding) bool { return holding.GetID() == requested.GetID() }) {
+		return requested
+	}
+	offered := *requested
+	offered.DraftDigest = holdings[0].DraftDigest
+	return &offered
 }
 
 // findLowestCap returns the lowest cap, in bits per second, on a path from sources to location, or 0 if there is none.

@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -68,9 +69,10 @@ func describeCommand(id string, signed, previous *record.Record) *Event {
 	return event
 }
 
-// AppendRolloutGap adds a TypeGap to commands, which no log has, if any of them concerns a release.
-func AppendRolloutGap(commands []*Event) []*Event {
-	if !slices.ContainsFunc(commands, func(command *Event) bool { return command.Release != "" }) {
+// AppendRolloutGap adds a TypeGap to commands, which no log has, if any of them concerns a release, or a rollout of x has no result.
+func (x *Index) AppendRolloutGap(commands []*Event) []*Event {
+	isUnfinished := func(summary rolloutSummary) bool { return summary.start != nil && summary.result == nil }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(x.rollouts)), isUnfinished) && !slices.ContainsFunc(commands, func(command *Event) bool { return command.Release != "" }) {
 		return commands
 	}
 	last := commands[len(commands)-1]

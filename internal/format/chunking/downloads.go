@@ -49,7 +49,8 @@ func (w *directoryWalk) checkEnclosingCheckpoints(absolutePath string) error {
 
 func isUncommittedCheckpoint(directory string) (bool, error) {
 	metadataPath := filepath.Join(directory, orbaxMetadataName)
-	if info, err := os.Stat(metadataPath); errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
+	// A readable source may be below a directory that the user cannot search.
+	if info, err := os.Stat(metadataPath); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || err == nil && !info.Mode().IsRegular() {
 		return false, nil
 	}
 	if _, err := os.Stat(filepath.Join(directory, orbaxCommitName)); err == nil {

@@ -86,7 +86,7 @@ func (r *recorder) recordCommands(ctx context.Context, newest *record.Record) {
 			r.copyEntries(ctx)
 		}
 		r.log.recordEvents(func(index *events.Index, expiredPosition record.Position) []*events.Event {
-			return r.selectDueCommands(index.ListNewCommands(r.loadUnrecorded(index, expiredPosition, newest), expiredPosition), index.IsEmpty())
+			return r.selectDueCommands(index.ListNewCommands(r.loadUnrecorded(index, expiredPosition, newest), expiredPosition), index)
 		})
 		if r.pendingID == "" || !r.isLeader() || !wakeup.Sleep(ctx, recordInterval/4) {
 			return
@@ -112,7 +112,7 @@ func (r *recorder) loadUnrecorded(index *events.Index, expiredPosition record.Po
 }
 
 // selectDueCommands returns nil while another tracker may yet supply the events of commands, or a record between them.
-func (r *recorder) selectDueCommands(commands []*events.Event, isLogEmpty bool) []*events.Event {
+func (r *recorder) selectDueCommands(commands []*events.Event, index *events.Index) []*events.Event {
 	if len(commands) == 0 {
 		r.pendingID = ""
 		return nil
@@ -124,12 +124,12 @@ func (r *recorder) selectDueCommands(commands []*events.Event, isLogEmpty bool) 
 	if (hasGap || !r.isLeader()) && time.Since(r.pendingSince) < recordTimeout {
 		return nil
 	}
-	isRestored := r.isRestored(commands, isLogEmpty)
+	isRestored := r.isRestored(commands, index.IsEmpty())
 	if isRestored && !r.isLeader() && !r.hasReachedMembers.Load() {
 		return nil // A gap cannot be withdrawn, and a member that has not answered may have the events.
 	}
 	if r.pendingID = ""; isRestored {
-		return events.AppendRolloutGap(commands)
+		return index.AppendRolloutGap(commands)
 	}
 	return commands
 }

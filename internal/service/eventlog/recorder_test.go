@@ -30,7 +30,17 @@ func TestGapFollowsOnlyCommandsWhoseRolloutsNoLogCanHave(t *testing.T) {
 			if r.hasReachedMembers.Store(test.hasReachedMembers); test.termSequence > 0 {
 				r.view.LeaderSince, r.termPosition = startedAt, newPosition(test.termSequence)
 			}
-			require.Len(t, r.selectDueCommands([]*events.Event{command}, false), test.expectedCount)
+			index := events.NewIndex()
+			index.AddEvent(&events.Event{ID: "0"})
+			require.Len(t, r.selectDueCommands([]*events.Event{command}, index), test.expectedCount)
 		})
 	}
+}
+
+func TestGapFollowsAnyRestoredCommandDuringARollout(t *testing.T) {
+	index, commands := events.NewIndex(), []*events.Event{{ID: "retry", Action: record.ActionConfirm}}
+	index.AddEvent(&events.Event{ID: "start", Type: events.TypeRolloutStarted})
+	require.Len(t, index.AppendRolloutGap(commands), 2)
+	index.AddEvent(&events.Event{ID: "result", Type: events.TypeRolloutSucceeded})
+	require.Len(t, index.AppendRolloutGap(commands), 1)
 }

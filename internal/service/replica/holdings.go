@@ -57,6 +57,10 @@ func FetchHoldings(ctx context.Context, dialer *transport.Dialer, address, chann
 	if err := dialer.Call(ctx, address, holdingsPath, &replicapb.HoldingsRequest{Channel: channel}, &response, maxHoldingsResponseSize); err != nil {
 		return nil, err
 	}
+	return decodeHoldings(&response), nil
+}
+
+func decodeHoldings(response *replicapb.HoldingsResponse) (holdings []Holding) {
 	for _, encoded := range response.GetHoldings() {
 		if release, _ := record.DecodeRelease(encoded.GetRelease()); release != nil {
 			holdings = append(holdings, Holding{
@@ -66,22 +70,28 @@ func FetchHoldings(ctx context.Context, dialer *transport.Dialer, address, chann
 			})
 		}
 	}
-	return holdings, nil
+	return holdings
 }
 
 // FetchManifest returns the encoded manifest with digest, of a release that the node at address retains.
 func FetchManifest(ctx context.Context, dialer *transport.Dialer, address string, digest manifest.Digest) ([]byte, error) {
+	encoded, _, err := FetchManifestWithHoldings(ctx, dialer, address, digest)
+	return encoded, err
+}
+
+// FetchManifestWithHoldings is FetchManifest with the releases under which the node retains that manifest.
+func FetchManifestWithHoldings(ctx context.Context, dialer *transport.Dialer, address string, digest manifest.Digest) ([]byte, []Holding, error) {
 	var response replicapb.HoldingsResponse
 	if err := dialer.Call(ctx, address, holdingsPath, &replicapb.HoldingsRequest{ManifestDigest: digest[:]}, &response, maxHoldingsResponseSize); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(response.GetManifest()) == 0 {
-		return nil, fmt.Errorf("the node at %s does not have manifest %.12s", address, digest)
+		return nil, nil, fmt.Errorf("the node at %s does not have manifest %.12s", address, digest)
 	}
 	if manifest.ComputeDigest(response.GetManifest()) != digest {
-		return nil, fmt.Errorf("manifest %.12s from %s: %w", digest, address, manifest.ErrHashMismatch)
+		return nil, nil, fmt.Errorf("manifest %.12s from %s: %w", digest, address, manifest.ErrHashMismatch)
 	}
-	return response.GetManifest(), nil
+	return response.GetManifest(), decodeHoldings(&response), nil
 }
 
 // HoldingsPaths are the paths that RegisterHoldings serves.
