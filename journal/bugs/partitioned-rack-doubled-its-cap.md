@@ -9,7 +9,7 @@
 **Status.** Open. A fix was made and reverted.
 
 **Attempt.** Each scheduler used the share of a cap that matched the share of its servers that reported, and the rack received 0.97 times its cap. Servers whose connection had closed held no share.
-That [throttled healthy sites](stopped-servers-throttled-healthy-sites.md) behind stopped servers, which is worse. It also missed a partition that resets connections (1.82 times the cap), and servers that restart behind one (1.49, simulated).
+That [throttled healthy sites](stopped-servers-throttled-healthy-sites.md) behind stopped servers and [stalled the next release](permit-debt-stalled-the-next-release.md), which is worse. It also missed a partition that resets connections (1.82 times the cap), and servers that restart behind one (1.49, simulated).
 
 **Why no share works.** A scheduler receives the same messages whether its silent servers are powered off, or follow another scheduler and another origin. The first case needs the whole cap, and the second a share.
 
