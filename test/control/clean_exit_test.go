@@ -122,3 +122,15 @@ func TestCleanExitThatNoTrackerHearsFailsNoGoodPlan(t *testing.T) {
 	w.restartTrackers(w.backUpTrackers())
 	knownissue.ExpectFailure(t, "a clean exit while every tracker is down rolls back a good release", w.waitForResult("v2") == rollout.ResultRolledBack)
 }
+
+func TestStepWhoseOnlyServerExitsBeforeItsGrantIsStalled(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 1)
+	w.makeEphemeral(defaultExpireAfter)
+	w.servers[0].verifiedAt[computeDigest("v2")] = time.Hour
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newRackPlan()))
+	w.runFor(time.Second)
+	w.servers[0].stopProcess()
+	w.runFor(quiescenceTime)
+	require.Equal(t, 1, w.findRollout("v2").MissingCount)
+	require.Empty(t, w.attempts["v2"])
+}

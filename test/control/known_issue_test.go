@@ -74,3 +74,17 @@ func TestSnapshotDuringAHookIsNoCrashAfterTheTrackersAreEmptied(t *testing.T) {
 		require.Equal(t, "v2", restored.machine.Current.Name)
 	}
 }
+
+func TestHaltOutlastsAServerOnTheFallbackAndThenTheDisksOfTheTrackers(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 1, 1), newRackPlan()
+	plan.RollsBack, w.defects["v2"] = false, defect{kind: defectFailsHook}
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	clear(w.defects)
+	w.servers[0].restartCleanly(time.Second, true)
+	w.waitUntil("the fallback", func() bool { return w.servers[0].servedName == "v1" })
+	w.runFor(time.Second)
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	w.runFor(quiescenceTime)
+	knownissue.ExpectFailure(t, "the plan repeats its failed step without a command", len(w.loadTimes["v2"]) > 0)
+}

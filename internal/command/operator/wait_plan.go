@@ -123,7 +123,7 @@ func (w *rolloutWait) checkPlan(progress *rolloutProgress) (isComplete bool, err
 			w.rollout.describeFailure(progress.snapshot))
 	}
 	if status.Plan != nil && status.Plan.LaterRelease != "" {
-		return false, fmt.Errorf("release %q was %w by release %q on most servers of %s, which therefore cannot finish; activate that release, or run rollback",
+		return false, fmt.Errorf("release %q was %w by release %q on most servers of %s, which therefore cannot finish; activate that release if it works, publish a fix, or run rollback",
 			status.ReleaseName, ErrSuperseded, status.Plan.LaterRelease, fleetstatus.EscapeText(status.Plan.DescribeStep()))
 	}
 	if status.Plan != nil && status.Plan.DescribeProgress() != w.printedStep {

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -85,7 +84,11 @@ func TestUnhealthyServerIsNotDone(t *testing.T) {
 		fixture.EditRollout(snapshot, awaited).Result = controller.ResultSucceeded
 		for maxCount, expectedIsDone := range expected {
 			isDone, err := checkWait(snapshot, UnavailableLimit{count: maxCount})
-			require.Equal(t, health == controller.HealthUnhealthy && maxCount == 0, errors.Is(err, ErrActivationFailed), err)
+			if health == controller.HealthUnhealthy && maxCount == 0 {
+				require.ErrorIs(t, err, ErrActivationFailed)
+			} else {
+				require.NoError(t, err)
+			}
 			require.Equal(t, expectedIsDone, isDone, "%s with --max-unavailable %d", health, maxCount)
 		}
 	}

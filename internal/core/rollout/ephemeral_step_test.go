@@ -13,6 +13,7 @@ func TestStepWaitsForAGrantedEphemeralServerThatReturnsWithAnEmptyDisk(t *testin
 	fleet, servers := newLargeFleet()
 	planned, baked, emptied := fleet.Channels["llm"], servers[0], servers[1]
 	planned.Plan = &record.Plan{ReleasePosition: fleet.Position, Steps: []record.Step{{{Server: baked.Name}, {Server: emptied.Name}}}, BakeDuration: time.Second}
+	planned.PastRollouts = []record.PastRollout{{Release: *newTestRelease("v1", 1), IsGood: true}} // Only then may a step omit a server that joins.
 	fleet.Channels["llm"] = planned
 	baked.Report.RunningName, baked.Report.RunningPosition, baked.Report.AwaitedPosition = "v2", fleet.Position, record.Position{}
 	emptied.JoinPosition, emptied.Report = fleet.Position, Report{MaxReloadPercent: 25}

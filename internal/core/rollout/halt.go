@@ -127,7 +127,7 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 	for location, rackFailures := range byRack {
 		maxCount := getMaxFailureCount(p.racks[location])
 		silentCount := countFunc(rackFailures, func(failure Failure) bool {
-			return failure.IsSilent() && (p.byName[failure.NodeName] != nil || mayRunAfter(p.findRemovalCause(failure.NodeName))) &&
+			return failure.IsSilent() && (p.byName[failure.NodeName] != nil || failure.isMonitored() && mayRunAfter(p.findRemovalCause(failure.NodeName))) &&
 				(!isPlanned || halt == HaltSuspended && failure.Presence != PresenceLost)
 		})
 		if maxCount > 0 && (!isPlanned && len(rackFailures) >= maxCount || silentCount >= p.computeSlotCount(rollout, location)) {
