@@ -16,8 +16,12 @@ import (
 )
 
 // summarizeEvents returns the action or the type of each event, with its release and its nodes.
+// It omits the changes of voters, which depend on when each tracker has reached a node.
 func summarizeEvents(listed []*events.Event) (summaries []string) {
 	for _, event := range listed {
+		if event.Detail == events.DetailVotersReplaced {
+			continue
+		}
 		text := cmp.Or(string(event.Action), string(event.Type)) + " " + event.Release + " " + strings.Join(event.NodeNames, ",")
 		summaries = append(summaries, strings.Join(strings.Fields(text), " "))
 	}

@@ -14,7 +14,7 @@ func TestCertificateThatAnAbsentNodeMayShareIsNotRevokedWithoutForce(t *testing.
 	tracker.Stop()
 	tracker.EraseDataDirectory()
 	tracker.Start()
-	fleet.MustRun("resume")
+	fleet.MustRun("trackers", "recover") // The emptied tracker awaits the origin.
 
 	fleet.Run("certificate", "revoke", readSerial(t, fleet.NodeCredentials)).RequireFailure(t, 1, "origin-1", "--force")
 }

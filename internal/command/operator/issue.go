@@ -82,7 +82,7 @@ func (o *Operator) clearPreviousVoters(ctx context.Context, confirmed *record.Re
 			return nil, errVotersReplaced
 		}
 		child, err := o.signChange(ctx, head.Newest, func(next *record.State) error {
-			next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Position{}
+			next.PreviousVoters, next.VotersPosition = record.Voters{}, next.Position
 			return keepState(next)
 		})
 		return &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}, err

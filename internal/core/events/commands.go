@@ -39,6 +39,9 @@ func formatCommandID(position record.Position, digestPrefix uint32) string {
 	return position.String() + "-" + formatCommandSuffix(digestPrefix)
 }
 
+// DetailVotersReplaced is the Detail of the second record of a command that has changed the voters.
+const DetailVotersReplaced = "the change of voters is complete"
+
 // describeCommand returns the event of signed. previous is the record of the preceding command, or nil if that is not stored.
 func describeCommand(id string, signed, previous *record.Record) *Event {
 	state := &signed.State
@@ -52,6 +55,8 @@ func describeCommand(id string, signed, previous *record.Record) *Event {
 		event.Release, event.ManifestDigest = release.Name, release.ManifestDigest.String()
 	}
 	switch plan := state.GetChannel(state.ActionChannel).GetPlan(); {
+	case state.Action == record.ActionConfirm && state.VotersPosition == state.Position && state.PreviousVoters.IsEmpty():
+		event.Detail = DetailVotersReplaced
 	case state.Action == record.ActionConfirm:
 		event.Detail = "the command changed nothing"
 	case state.Action == record.ActionRotateKey:
