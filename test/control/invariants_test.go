@@ -16,6 +16,7 @@ import (
 type history struct {
 	releaseNames []string
 	plans        map[string]*record.Plan
+	deployTimes  map[string]time.Duration // of the first plan
 	// attempts has the servers that have switched to each release since the last forgetAttempts.
 	attempts map[string]map[*server]bool
 	// loadTimes has the end of each server's first successful hook.
@@ -26,7 +27,7 @@ type history struct {
 
 func newHistory() history {
 	return history{
-		plans: map[string]*record.Plan{}, attempts: map[string]map[*server]bool{},
+		plans: map[string]*record.Plan{}, deployTimes: map[string]time.Duration{}, attempts: map[string]map[*server]bool{},
 		loadTimes: map[string]map[*server]time.Duration{}, states: map[uint64]rollout.State{}, wasCordoned: map[string]bool{},
 	}
 }
@@ -104,7 +105,8 @@ func (w *world) checkAction(source *server, action activationstate.Action) {
 // checkStep requires that a server of each earlier step, if possible one that the step adds, has loaded the release at least the bake duration ago.
 func (w *world) checkStep(source *server, releaseName string) {
 	plan := w.plans[releaseName]
-	if plan == nil {
+	isEmptiedCanary := source.machine.Current.Name == "" && w.loadTimes[releaseName][source] > 0 && w.loadTimes[releaseName][source] < w.deployTimes[releaseName]
+	if plan == nil || isEmptiedCanary { // An earlier canary returns to its release before its step.
 		return
 	}
 	stepIndex := plan.FindStepIndex(source.config.Self)

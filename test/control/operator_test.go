@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -85,7 +86,7 @@ func (w *world) deployRelease(name string, plan record.Plan) func(*edit) {
 	return func(next *edit) {
 		w.publishRelease(name)(next)
 		plan.ReleasePosition, plan.Fallback = next.fleet.Position, rollout.GetFallback(next.Channel)
-		next.Plan, w.plans[name] = &plan, &plan
+		next.Plan, w.plans[name], w.deployTimes[name] = &plan, &plan, cmp.Or(w.deployTimes[name], w.now)
 	}
 }
 
