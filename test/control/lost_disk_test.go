@@ -137,3 +137,38 @@ func TestHaltOutlastsARebuiltServerAndThenTheDisksOfTheTrackers(t *testing.T) {
 	w.requireSuccess("v2")
 	require.Equal(t, "v2", w.servers[0].machine.Current.Name)
 }
+
+func TestEmptiedServerLoadsNoEarlierReleaseOnceItsEntryIsGone(t *testing.T) {
+	for name, dropEntry := range map[string]func(*world){
+		"ephemeral exit": func(w *world) { w.servers[0].isEphemeral = true; w.servers[0].stopProcess() },
+		"clear-halt": func(w *world) {
+			w.servers[0].killProcess()
+			w.runFor(15 * time.Second)
+			w.requireCommit(record.ActionClearHalt, w.clearHalt)
+		},
+	} {
+		w, plan := newWorld(t, 1, nil, 2, 1), newRackPlan()
+		plan.BakeDuration = time.Hour
+		w.deployUntilBaking(plan)
+		dropEntry(w)
+		w.runFor(time.Second)
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v3", record.Plan{Steps: []record.Step{{{Server: "r1-0"}}}, BakeDuration: time.Hour}))
+		w.runFor(10 * time.Second)
+		w.servers[0].restartWithEmptyDisk()
+		w.runFor(time.Minute)
+		require.Empty(t, w.servers[0].machine.Current.Name, name)
+	}
+}
+
+func TestNewServerGetsTheFallbackLongAfterTheTrackersLostTheirDisks(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 1)
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	w.runFor(time.Minute)
+	w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Server: "r0-0"}}}, BakeDuration: time.Hour})
+	w.runFor(time.Second)
+	w.restartTrackers(w.backUpTrackers())
+	w.runFor(20 * time.Second)
+	added := w.addServer("r1", 1, nil)
+	w.runFor(time.Minute)
+	require.Equal(t, "v1", added.servedName)
+}

@@ -42,7 +42,7 @@ func Advance(state State, input Input) State {
 	next := State{Version: state.Version, RecordPosition: input.Fleet.Position, Channels: map[string]Channel{}}
 	for name := range input.Fleet.Channels {
 		pass := newPass(state.Channels[name].clone(), name, input)
-		if pass.advanceChannel(); len(pass.Rollouts) > 0 {
+		if pass.advanceChannel(state.Channels[name]); len(pass.Rollouts) > 0 {
 			next.Channels[name] = pass.Channel
 		}
 	}
@@ -84,11 +84,12 @@ func newPass(controlled Channel, name string, input Input) *pass {
 	return p
 }
 
-func (p *pass) advanceChannel() {
+func (p *pass) advanceChannel(previous Channel) {
 	active := p.fleet.GetChannel(p.name).Active
 	lacksHistory := p.input.IsNewCluster && active != nil && p.FindRollout(active.Position) == nil && p.FindRollout(active.ContinuedPosition) == nil
 	if p.followRecord(); lacksHistory {
 		p.addRollout(active.Position, active.Name).LacksHistory = true
+		p.UnobservedPosition = p.Rollouts[len(p.Rollouts)-1].Position
 	}
 	p.updateToleratedCount()
 	p.restorePlan()
@@ -109,6 +110,7 @@ func (p *pass) advanceChannel() {
 		}
 		p.grantActivations()
 	}
+	p.updateLoadedPositions(previous)
 	p.retireRollouts()
 }
 
@@ -216,7 +218,7 @@ func (p *pass) retireRollouts() {
 			continue
 		}
 		maps.DeleteFunc(rollout.Entries, func(_ string, entry Entry) bool { return entry.Phase == PhaseExcused })
-		if len(rollout.Entries) > 0 && retiredCount < maxRetiredCount {
+		if (len(rollout.Entries) > 0 || p.hasLoadedPosition(rollout.Position)) && retiredCount < maxRetiredCount {
 			kept, retiredCount = append(kept, rollout), retiredCount+1
 		}
 	}

@@ -150,7 +150,7 @@ func (s State) Assign(fleet record.State, channelName string, member topology.Me
 			assignment.GrantedPosition = rollout.Position
 		}
 	}
-	assignment.LoadedPosition, assignment.UnobservedPosition = controlled.findLoadedPosition(member.Name), controlled.findUnobservedPosition()
+	assignment.LoadedPosition, assignment.UnobservedPosition = controlled.findLoadedPosition(member.Name), controlled.UnobservedPosition
 	running := controlled.FindRollout(report.RunningPosition)
 	hasEnded := running != nil && running.Result == ResultSucceeded ||
 		findRelease(channel, report.RunningPosition) == nil && report.RunningPosition.Compare(s.RecordPosition) < 0 &&

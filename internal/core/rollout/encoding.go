@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -47,6 +48,10 @@ func (c Channel) isEqualTo(other Channel) bool {
 func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange {
 	change := &trackerpb.ChannelChange{
 		Name: name, HaltClearedPosition: record.EncodeOptionalPosition(next.HaltClearedPosition), RollbackPosition: record.EncodeOptionalPosition(next.RollbackPosition),
+		UnobservedPosition: record.EncodeOptionalPosition(next.UnobservedPosition),
+	}
+	for _, nodeName := range listChangedNames(previous.LoadedPositions, next.LoadedPositions) {
+		change.LoadedPositions = append(change.LoadedPositions, &trackerpb.LoadedPosition{NodeName: nodeName, Position: record.EncodeOptionalPosition(next.LoadedPositions[nodeName])})
 	}
 	for _, rollout := range next.Rollouts {
 		encoded := &trackerpb.RolloutChange{
@@ -58,29 +63,26 @@ func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange
 		for _, location := range slices.SortedFunc(maps.Keys(rollout.RackHalts), topology.Location.Compare) {
 			encoded.RackHalts = append(encoded.RackHalts, &trackerpb.RackHalt{Site: location.Site, Rack: location.Rack, Halt: uint32(rollout.RackHalts[location])})
 		}
-		for _, nodeName := range listChangedNames(previous.FindRollout(rollout.Position), rollout) {
-			encoded.Entries = append(encoded.Entries, encodeEntry(nodeName, rollout.Entries[nodeName]))
+		if before := cmp.Or(previous.FindRollout(rollout.Position), &Rollout{}); before != rollout {
+			for _, nodeName := range listChangedNames(before.Entries, rollout.Entries) {
+				encoded.Entries = append(encoded.Entries, encodeEntry(nodeName, rollout.Entries[nodeName]))
+			}
 		}
 		change.Rollouts = append(change.Rollouts, encoded)
 	}
 	return change
 }
 
-// listChangedNames accepts a nil previous.
-func listChangedNames(previous, next *Rollout) (names []string) {
-	if previous == next {
-		return nil
-	}
-	for name, entry := range next.Entries {
-		if entry != previous.GetEntry(name) {
+// listChangedNames returns the keys whose values differ, in ascending order. An absent value equals zero.
+func listChangedNames[T comparable](previous, next map[string]T) (names []string) {
+	for name, value := range next {
+		if value != previous[name] {
 			names = append(names, name)
 		}
 	}
-	if previous != nil {
-		for name := range previous.Entries {
-			if _, isKept := next.Entries[name]; !isKept {
-				names = append(names, name)
-			}
+	for name := range previous {
+		if _, isKept := next[name]; !isKept {
+			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
@@ -112,12 +114,28 @@ func applyChange(previous State, change *trackerpb.ControllerChange) State {
 	maps.Copy(next.Channels, previous.Channels)
 	for _, encoded := range change.GetChannels() {
 		channel := Channel{HaltClearedPosition: record.DecodePosition(encoded.GetHaltClearedPosition()), RollbackPosition: record.DecodePosition(encoded.GetRollbackPosition())}
+		channel.UnobservedPosition = record.DecodePosition(encoded.GetUnobservedPosition())
+		channel.LoadedPositions = applyLoadedPositions(previous.Channels[encoded.GetName()].LoadedPositions, encoded.GetLoadedPositions())
 		for _, rollout := range encoded.GetRollouts() {
 			channel.applyRolloutChange(previous.Channels[encoded.GetName()], rollout)
 		}
 		if next.Channels[encoded.GetName()] = channel; len(channel.Rollouts) == 0 {
 			delete(next.Channels, encoded.GetName())
 		}
+	}
+	return next
+}
+
+func applyLoadedPositions(previous map[string]record.Position, changes []*trackerpb.LoadedPosition) map[string]record.Position {
+	next := map[string]record.Position{}
+	maps.Copy(next, previous)
+	for _, change := range changes {
+		if next[change.GetNodeName()] = record.DecodePosition(change.GetPosition()); change.GetPosition() == nil {
+			delete(next, change.GetNodeName())
+		}
+	}
+	if len(next) == 0 {
+		return nil
 	}
 	return next
 }

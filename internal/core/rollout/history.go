@@ -1,32 +1,71 @@
 package rollout
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"rackswarm/internal/format/record"
 )
 
-// The entries of a server are the only history of its activations that outlasts its disk.
+// The entries of a server and Channel.LoadedPositions are the only history of its activations that outlasts its disk.
+
+// minRemovedHistoryCount limits the names in Channel.LoadedPositions that have left the fleet, unless that has more servers.
+const minRemovedHistoryCount = 1000
+
+func (e Entry) hasLoaded() bool { return e.Phase == PhaseObserved || e.Phase == PhaseConfirmed }
 
 // findLoadedPosition returns Assignment.LoadedPosition.
 func (c Channel) findLoadedPosition(nodeName string) record.Position {
+	return slices.MaxFunc([]record.Position{c.LoadedPositions[nodeName], c.findLoadedEntryPosition(nodeName)}, record.Position.Compare)
+}
+
+func (c Channel) findLoadedEntryPosition(nodeName string) record.Position {
 	for _, rollout := range slices.Backward(c.Rollouts) {
-		if phase := rollout.Entries[nodeName].Phase; phase == PhaseObserved || phase == PhaseConfirmed {
+		if rollout.Entries[nodeName].hasLoaded() {
 			return rollout.Position
 		}
 	}
 	return record.Position{}
 }
 
-// findUnobservedPosition returns Assignment.UnobservedPosition.
-func (c Channel) findUnobservedPosition() (position record.Position) {
-	lacksHistory := false
-	for _, rollout := range c.Rollouts {
-		if lacksHistory = lacksHistory || rollout.LacksHistory; lacksHistory && rollout.PredatesCluster {
-			position = rollout.Position
+func (c Channel) hasLoadedPosition(position record.Position) bool {
+	return slices.Contains(slices.Collect(maps.Values(c.LoadedPositions)), position)
+}
+
+// updateLoadedPositions keeps each success that an entry of previous shows, whatever has replaced that entry. Only a revert lowers a position.
+func (p *pass) updateLoadedPositions(previous Channel) {
+	positions := map[string]record.Position{}
+	maps.Copy(positions, previous.LoadedPositions)
+	for _, rollout := range previous.Rollouts {
+		next := p.FindRollout(rollout.Position)
+		for name, entry := range rollout.Entries {
+			if entry.hasLoaded() && !next.GetEntry(name).hasLoaded() && rollout.Position.Compare(positions[name]) > 0 {
+				positions[name] = rollout.Position
+			}
 		}
 	}
-	return position
+	var removedNames []string
+	for name, position := range positions {
+		server := p.byName[name]
+		if server != nil && server.IsReachable && server.hasRevertedFrom(position) {
+			position = server.Report.RunningPosition
+		}
+		if positions[name] = position; position.Compare(p.findLoadedEntryPosition(name)) <= 0 {
+			delete(positions, name)
+		} else if server == nil {
+			removedNames = append(removedNames, name)
+		}
+	}
+	if excessCount := len(removedNames) - max(minRemovedHistoryCount, len(p.servers)); excessCount > 0 {
+		slices.SortFunc(removedNames, func(a, b string) int { return cmp.Or(positions[a].Compare(positions[b]), cmp.Compare(a, b)) })
+		for _, name := range removedNames[:excessCount] {
+			delete(positions, name)
+		}
+	}
+	if p.LoadedPositions = nil; len(positions) > 0 {
+		p.LoadedPositions = positions
+	}
 }
 
 // hasLostRelease reports whether the server has an empty disk, and last loaded release, as a canary at another position.

@@ -101,6 +101,11 @@ func (s *Server) hasPassed(position record.Position) bool {
 	return s.Report.RunningPosition.Compare(position) > 0 || s.Report.FailedPosition.Compare(position) > 0
 }
 
+// hasRevertedFrom reports whether the release at position has failed on the server, which has then loaded an earlier one.
+func (s *Server) hasRevertedFrom(position record.Position) bool {
+	return s.Report.IsLoaded && s.Report.FailedPosition == position && s.Report.RunningPosition.Compare(position) < 0
+}
+
 // isAbsent reports whether the server is unreachable for longer than a reconnection explains.
 func (s *Server) isAbsent() bool {
 	return !s.IsReachable && (s.HasDeparted || s.SilentTime >= SilenceTimeout)

@@ -196,6 +196,10 @@ type Channel struct {
 	HaltClearedPosition record.Position
 	// RollbackPosition is that of the last record.Channel.GetPlanRollback that the controller has started.
 	RollbackPosition record.Position
+	// UnobservedPosition is Assignment.UnobservedPosition.
+	UnobservedPosition record.Position
+	// LoadedPositions has, by node name, each Assignment.LoadedPosition that the entries no longer show. It is immutable, and nil if empty.
+	LoadedPositions map[string]record.Position
 	// Rollouts are in ascending order of Position: those of the releases that the record selects, and earlier ones with entries.
 	Rollouts []*Rollout
 }

@@ -555,6 +555,60 @@ func (x *RolloutChange) GetToleratedCount() uint32 {
 	return 0
 }
 
+// LoadedPosition is the last successful activation of a server, if no RolloutEntry shows it.
+type LoadedPosition struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// Its absence deletes the value.
+	Position      *recordpb.Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedPosition) Reset() {
+	*x = LoadedPosition{}
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedPosition) ProtoMessage() {}
+
+func (x *LoadedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedPosition.ProtoReflect.Descriptor instead.
+func (*LoadedPosition) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LoadedPosition) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *LoadedPosition) GetPosition() *recordpb.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // ChannelChange lists every rollout of a channel. Without any, it deletes the channel.
 type ChannelChange struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -562,13 +616,16 @@ type ChannelChange struct {
 	HaltClearedPosition *recordpb.Position     `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
 	RollbackPosition    *recordpb.Position     `protobuf:"bytes,3,opt,name=rollback_position,json=rollbackPosition,proto3" json:"rollback_position,omitempty"`
 	Rollouts            []*RolloutChange       `protobuf:"bytes,4,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	UnobservedPosition  *recordpb.Position     `protobuf:"bytes,5,opt,name=unobserved_position,json=unobservedPosition,proto3" json:"unobserved_position,omitempty"`
+	// Only those that have changed.
+	LoadedPositions []*LoadedPosition `protobuf:"bytes,6,rep,name=loaded_positions,json=loadedPositions,proto3" json:"loaded_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChannelChange) Reset() {
 	*x = ChannelChange{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +637,7 @@ func (x *ChannelChange) String() string {
 func (*ChannelChange) ProtoMessage() {}
 
 func (x *ChannelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +650,7 @@ func (x *ChannelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelChange.ProtoReflect.Descriptor instead.
 func (*ChannelChange) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{5}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChannelChange) GetName() string {
@@ -624,6 +681,20 @@ func (x *ChannelChange) GetRollouts() []*RolloutChange {
 	return nil
 }
 
+func (x *ChannelChange) GetUnobservedPosition() *recordpb.Position {
+	if x != nil {
+		return x.UnobservedPosition
+	}
+	return nil
+}
+
+func (x *ChannelChange) GetLoadedPositions() []*LoadedPosition {
+	if x != nil {
+		return x.LoadedPositions
+	}
+	return nil
+}
+
 // ControllerChange is the difference between two states of the controller.
 type ControllerChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +709,7 @@ type ControllerChange struct {
 
 func (x *ControllerChange) Reset() {
 	*x = ControllerChange{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[6]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +721,7 @@ func (x *ControllerChange) String() string {
 func (*ControllerChange) ProtoMessage() {}
 
 func (x *ControllerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[6]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +734,7 @@ func (x *ControllerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerChange.ProtoReflect.Descriptor instead.
 func (*ControllerChange) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{6}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerChange) GetBaseVersion() uint64 {
@@ -706,7 +777,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +789,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +802,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{7}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerEntry) GetContributorAddress() string {
@@ -760,7 +831,7 @@ type ControllerSnapshot struct {
 
 func (x *ControllerSnapshot) Reset() {
 	*x = ControllerSnapshot{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +843,7 @@ func (x *ControllerSnapshot) String() string {
 func (*ControllerSnapshot) ProtoMessage() {}
 
 func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +856,7 @@ func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSnapshot.ProtoReflect.Descriptor instead.
 func (*ControllerSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{8}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerSnapshot) GetState() *ControllerChange {
@@ -820,7 +891,7 @@ type ControllerFile struct {
 
 func (x *ControllerFile) Reset() {
 	*x = ControllerFile{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +903,7 @@ func (x *ControllerFile) String() string {
 func (*ControllerFile) ProtoMessage() {}
 
 func (x *ControllerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +916,7 @@ func (x *ControllerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerFile.ProtoReflect.Descriptor instead.
 func (*ControllerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{9}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerFile) GetFormatVersion() uint32 {
@@ -879,7 +950,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +962,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +975,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{10}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayRequest) GetNodeNames() []string {
@@ -993,12 +1064,17 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\x15halt_cleared_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12#\n" +
 	"\rlacks_history\x18\f \x01(\bR\flacksHistory\x12#\n" +
 	"\rmissing_count\x18\r \x01(\rR\fmissingCount\x12'\n" +
-	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\"\x83\x02\n" +
+	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\"h\n" +
+	"\x0eLoadedPosition\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x129\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xa4\x03\n" +
 	"\rChannelChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12Q\n" +
 	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12J\n" +
 	"\x11rollback_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10rollbackPosition\x12?\n" +
-	"\brollouts\x18\x04 \x03(\v2#.rackswarm.tracker.v1.RolloutChangeR\brollouts\"\xd8\x01\n" +
+	"\brollouts\x18\x04 \x03(\v2#.rackswarm.tracker.v1.RolloutChangeR\brollouts\x12N\n" +
+	"\x13unobserved_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x12unobservedPosition\x12O\n" +
+	"\x10loaded_positions\x18\x06 \x03(\v2$.rackswarm.tracker.v1.LoadedPositionR\x0floadedPositions\"\xd8\x01\n" +
 	"\x10ControllerChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12F\n" +
@@ -1034,47 +1110,51 @@ func file_internal_format_trackerpb_rollout_proto_rawDescGZIP() []byte {
 	return file_internal_format_trackerpb_rollout_proto_rawDescData
 }
 
-var file_internal_format_trackerpb_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_format_trackerpb_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_format_trackerpb_rollout_proto_goTypes = []any{
 	(*Assignment)(nil),         // 0: rackswarm.tracker.v1.Assignment
 	(*Assignments)(nil),        // 1: rackswarm.tracker.v1.Assignments
 	(*RolloutEntry)(nil),       // 2: rackswarm.tracker.v1.RolloutEntry
 	(*RackHalt)(nil),           // 3: rackswarm.tracker.v1.RackHalt
 	(*RolloutChange)(nil),      // 4: rackswarm.tracker.v1.RolloutChange
-	(*ChannelChange)(nil),      // 5: rackswarm.tracker.v1.ChannelChange
-	(*ControllerChange)(nil),   // 6: rackswarm.tracker.v1.ControllerChange
-	(*ControllerEntry)(nil),    // 7: rackswarm.tracker.v1.ControllerEntry
-	(*ControllerSnapshot)(nil), // 8: rackswarm.tracker.v1.ControllerSnapshot
-	(*ControllerFile)(nil),     // 9: rackswarm.tracker.v1.ControllerFile
-	(*RelayRequest)(nil),       // 10: rackswarm.tracker.v1.RelayRequest
-	(*recordpb.Position)(nil),  // 11: rackswarm.record.v1.Position
+	(*LoadedPosition)(nil),     // 5: rackswarm.tracker.v1.LoadedPosition
+	(*ChannelChange)(nil),      // 6: rackswarm.tracker.v1.ChannelChange
+	(*ControllerChange)(nil),   // 7: rackswarm.tracker.v1.ControllerChange
+	(*ControllerEntry)(nil),    // 8: rackswarm.tracker.v1.ControllerEntry
+	(*ControllerSnapshot)(nil), // 9: rackswarm.tracker.v1.ControllerSnapshot
+	(*ControllerFile)(nil),     // 10: rackswarm.tracker.v1.ControllerFile
+	(*RelayRequest)(nil),       // 11: rackswarm.tracker.v1.RelayRequest
+	(*recordpb.Position)(nil),  // 12: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_rollout_proto_depIdxs = []int32{
-	11, // 0: rackswarm.tracker.v1.Assignment.blocked_positions:type_name -> rackswarm.record.v1.Position
-	11, // 1: rackswarm.tracker.v1.Assignment.granted_position:type_name -> rackswarm.record.v1.Position
-	11, // 2: rackswarm.tracker.v1.Assignment.confirmed_position:type_name -> rackswarm.record.v1.Position
-	11, // 3: rackswarm.tracker.v1.Assignment.rollback_position:type_name -> rackswarm.record.v1.Position
-	11, // 4: rackswarm.tracker.v1.Assignment.loaded_position:type_name -> rackswarm.record.v1.Position
-	11, // 5: rackswarm.tracker.v1.Assignment.unobserved_position:type_name -> rackswarm.record.v1.Position
+	12, // 0: rackswarm.tracker.v1.Assignment.blocked_positions:type_name -> rackswarm.record.v1.Position
+	12, // 1: rackswarm.tracker.v1.Assignment.granted_position:type_name -> rackswarm.record.v1.Position
+	12, // 2: rackswarm.tracker.v1.Assignment.confirmed_position:type_name -> rackswarm.record.v1.Position
+	12, // 3: rackswarm.tracker.v1.Assignment.rollback_position:type_name -> rackswarm.record.v1.Position
+	12, // 4: rackswarm.tracker.v1.Assignment.loaded_position:type_name -> rackswarm.record.v1.Position
+	12, // 5: rackswarm.tracker.v1.Assignment.unobserved_position:type_name -> rackswarm.record.v1.Position
 	0,  // 6: rackswarm.tracker.v1.Assignments.assignments:type_name -> rackswarm.tracker.v1.Assignment
-	11, // 7: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
-	11, // 8: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
+	12, // 7: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
+	12, // 8: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
 	3,  // 9: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
 	2,  // 10: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
-	11, // 11: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	11, // 12: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	11, // 13: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
-	4,  // 14: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
-	11, // 15: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
-	5,  // 16: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
-	6,  // 17: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
-	6,  // 18: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	6,  // 19: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 11: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	12, // 12: rackswarm.tracker.v1.LoadedPosition.position:type_name -> rackswarm.record.v1.Position
+	12, // 13: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	12, // 14: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
+	4,  // 15: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
+	12, // 16: rackswarm.tracker.v1.ChannelChange.unobserved_position:type_name -> rackswarm.record.v1.Position
+	5,  // 17: rackswarm.tracker.v1.ChannelChange.loaded_positions:type_name -> rackswarm.tracker.v1.LoadedPosition
+	12, // 18: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
+	6,  // 19: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
+	7,  // 20: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
+	7,  // 21: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	7,  // 22: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_rollout_proto_init() }
@@ -1088,7 +1168,7 @@ func file_internal_format_trackerpb_rollout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_rollout_proto_rawDesc), len(file_internal_format_trackerpb_rollout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
