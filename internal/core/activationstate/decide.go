@@ -65,7 +65,7 @@ func (v *View) selectAction() Action {
 		action.PreviousName = v.Current.Name
 	}
 	v.isActionRunning, v.IsDrained = true, v.IsDrained || action.Kind == ActionDrain
-	if action.Kind == ActionLoad {
+	if action.Kind == ActionLoad && v.Current != (Release{}) {
 		v.HookState = fleetstatus.HookRunning
 		v.resetHealth(rollout.HealthUnknown)
 	}
@@ -81,6 +81,7 @@ func (v *View) findDueAttempt() Attempt {
 	isIntact := v.isVerified(v.Current) && !v.IsSymlinkLost()
 	canReload := isIntact && !v.isReloadWithheld()
 	isUndrainDue := v.IsDrained && (activation == Attempt{} || !v.inputs.HasController)
+	_, isListed := v.inputs.Fleet.Channels[v.config.Channel]
 	switch {
 	case v.isPermitted(activation):
 		return activation
@@ -90,7 +91,9 @@ func (v *View) findDueAttempt() Attempt {
 		return Attempt{Purpose: PurposeRelink, Release: v.Current, Action: ActionSwitch}
 	case isUndrainDue && (isIntact && v.hasSucceeded() || canReload && v.canUndrainPendingHook()):
 		return Attempt{Purpose: PurposeUndrain, Release: v.Current, Action: ActionLoad}
-	case isUndrainDue && v.Current == Release{}:
+	case isUndrainDue && v.canUndrainLinked():
+		return Attempt{Purpose: PurposeUndrain, Release: v.describeLinked(), Action: ActionLoad}
+	case isUndrainDue && v.Current == Release{} && v.linkedID == manifest.Digest{}, !isListed && (v.IsDrained || v.HasFailedUndrain):
 		return Attempt{Purpose: PurposeUndrain, Action: ActionDelegateDrain}
 	case activation == Attempt{} && canReload && v.HookState == fleetstatus.HookPending:
 		return v.prependDrain(Attempt{Purpose: PurposeRepeat, Release: v.Current, Action: ActionLoad, NeedsGrant: true})
@@ -173,6 +176,7 @@ func (v *View) startAttempt(attempt Attempt) {
 		v.Fallback = v.selectFallback(attempt.Release)
 	}
 	v.IsRetryAfterRepair = v.IsRetryAfterRepair && !attempt.NeedsGrant
+	v.HasGrantSinceRestore = v.HasGrantSinceRestore || v.IsRestored && attempt.NeedsGrant
 	v.IsObserved = v.IsObserved || attempt.Purpose == PurposeRepeat
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 func TestFailedDrainOfARepeatedHookIsEnded(t *testing.T) {
@@ -42,4 +43,82 @@ func TestDrainOfAFirstReleaseIsEndedByAnotherChannel(t *testing.T) {
 		other.AdoptDrain()
 		require.Equal(t, "load v1", other.startAction())
 	}
+}
+
+// interruptDrain fails the drain before the release called name, or cancels it by a pause.
+func (s *testServer) interruptDrain(name string, result Result) {
+	s.runActionsUntil("drain " + name)
+	s.inputs.Fleet.Limits.IsPaused = result.IsCancelled
+	s.FinishAction(result)
+}
+
+var unfinishedResults = []Result{{FailureCause: "error"}, {IsCancelled: true}}
+
+func TestDrainOfARestoredServerIsEndedUnlessThatTakesItBack(t *testing.T) {
+	for _, result := range unfinishedResults {
+		for _, hasLoaded := range []bool{false, true} {
+			s := newTestServer(Config{HasPreActivationHook: true})
+			if position := s.publishRelease("v2").Position; hasLoaded {
+				s.inputs.Assignment.LoadedPosition = position
+			}
+			s.restoreBackup(s.Machine)
+			s.interruptDrain("v2", result)
+			if !hasLoaded {
+				require.Equal(t, []string{"load v1"}, s.runActions(), result)
+				continue
+			}
+			require.Empty(t, s.runActions(), result)
+			require.Contains(t, s.getReport().Reason, "stays drained")
+			s.inputs.Fleet.Limits.IsPaused = false
+			s.retryHooks()
+			require.Equal(t, []string{"drain v2", "switch v2", "load v2"}, s.runActions(), result)
+		}
+	}
+}
+
+// newServerWithoutHistory returns a server whose symlink names v1, and whose fleet has published only the release called activeName.
+func newServerWithoutHistory(activeName string) *testServer {
+	s := newTestServer(Config{HasPreActivationHook: true})
+	s.Machine, s.channel = Start(s.config, State{}, s.linkedID, false), record.Channel{}
+	s.inputs.LinkedDigest, s.inputs.HeldDigests = s.linkedID, []manifest.Digest{s.linkedID}
+	s.publishRelease(activeName)
+	return s
+}
+
+func TestDrainWithoutAHistoryIsEndedForTheSymlink(t *testing.T) {
+	for _, result := range unfinishedResults {
+		for activeName, expectedName := range map[string]string{"v1": "v1", "v2": manifest.ComputeDigest([]byte("v1")).String()} {
+			s := newServerWithoutHistory(activeName)
+			s.interruptDrain(activeName, result)
+			require.Equal(t, []string{"load " + expectedName}, s.runActions())
+			require.False(t, s.IsDrained)
+			require.Equal(t, !result.IsCancelled, s.getReport().FailedRelease == activeName)
+		}
+	}
+}
+
+func TestDrainWithoutAHistoryThatCannotEndIsReported(t *testing.T) {
+	for expectedReason, injectFault := range map[string]func(*testServer){
+		"is not verified": func(s *testServer) { s.inputs.HeldDigests = nil },
+		"a later release": func(s *testServer) { s.UnprovenPosition = s.advancePosition() },
+		"hook has failed": func(s *testServer) { s.failingActions = []string{"load v1"} },
+	} {
+		s := newServerWithoutHistory("v1")
+		s.interruptDrain("v1", Result{IsCancelled: true})
+		injectFault(s)
+		require.Equal(t, s.failingActions, s.runActions(), expectedReason)
+		require.Regexp(t, "stays drained.*"+expectedReason, s.getReport().Reason)
+	}
+}
+
+func TestRemovedChannelDelegatesTheDrainOfItsFailedHook(t *testing.T) {
+	s := newTestServer(Config{HasPreActivationHook: true})
+	s.publishRelease("v2")
+	s.failingActions = []string{"load v2"}
+	require.Equal(t, []string{"drain v2", "switch v2", "load v2"}, s.runActions())
+	inputs := s.getInputs()
+	inputs.Fleet.Channels = nil
+	require.Equal(t, ActionDelegateDrain, s.Decide(inputs).Kind)
+	s.FinishAction(Result{})
+	require.Zero(t, s.Decide(inputs))
 }

@@ -31,3 +31,13 @@ func (v *View) resolveSymlink(candidates []*record.Release) {
 	}
 	v.LinkedName = cmp.Or(v.linked.Name, v.LinkedName)
 }
+
+// canUndrainLinked reports whether the hook of the symlink's target may end a drain, since there is no Current.
+func (v *View) canUndrainLinked() bool {
+	return v.Current == Release{} && slices.Contains(v.inputs.HeldDigests, v.inputs.LinkedDigest) && !v.mayHavePassed(v.linked.Position)
+}
+
+// describeLinked returns the symlink's target without a position. Its name is its ID if no record of this fleet has one.
+func (v *View) describeLinked() Release {
+	return Release{Name: cmp.Or(v.LinkedName, v.linkedID.String()), ManifestDigest: v.linkedID, Variant: v.linked.Variant}
+}

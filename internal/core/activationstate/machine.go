@@ -138,13 +138,13 @@ func (m *Machine) FinishAction(result Result) {
 		m.Attempt.Action = ActionSwitch
 	case m.Attempt.Action == ActionSwitch:
 		m.finishSwitch()
-	case m.Attempt.Action == ActionDelegateDrain:
-		m.Attempt, m.IsDrained = Attempt{}, false
+	case m.Attempt.Action == ActionDelegateDrain, m.Current == Release{}:
+		m.Attempt, m.IsDrained, m.HasFailedUndrain = Attempt{}, false, false
 	case m.Attempt.Action == ActionLoad:
 		m.Attempt, m.HookState, m.HookDuration = Attempt{}, fleetstatus.HookSucceeded, result.Duration
 		copy(m.survivedPositions[1:], m.survivedPositions[:])
 		m.survivedPositions[0] = m.Current.Position
-		m.IsDrained, m.HasHookCrashed, m.isLatestLoad = false, false, true
+		m.IsDrained, m.HasFailedUndrain, m.HasHookCrashed, m.isLatestLoad = false, false, false, true
 		m.resetHealth(rollout.HealthHealthy)
 		m.markSucceeded()
 	}
@@ -181,7 +181,7 @@ func (m *Machine) finishSwitch() {
 }
 
 func (m *Machine) markSucceeded() {
-	m.LastGood, m.Fallback, m.IsRestored = m.Current, Release{}, false
+	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore = m.Current, Release{}, false, false
 	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
 }
 
@@ -190,14 +190,19 @@ func (m *Machine) failAttempt(cause string) {
 	if attempt.Action != ActionLoad {
 		failure.Action = attempt.Action
 	}
+	isLinkedUndrain := attempt.Purpose == PurposeUndrain && m.Current == Release{}
 	if m.Failure.ReleasePosition.Compare(attempt.Release.Position) > 0 {
 		m.Failure.RevertCause = cause
-	} else {
+	} else if !isLinkedUndrain { // That release has no position.
 		m.Failure = failure
 	}
 	// After a failed drain, the hook of Current or that of the revert still has to end it.
-	if m.Attempt = (Attempt{}); attempt.Release == m.Current && (attempt.Action != ActionDrain || m.canRevert()) {
-		m.HookState, m.HasHookCrashed, m.IsDrained = fleetstatus.HookFailed, false, false
+	hasHookFailed := attempt.Release == m.Current && (attempt.Action != ActionDrain || m.canRevert())
+	if m.Attempt = (Attempt{}); hasHookFailed {
+		m.HookState, m.HasHookCrashed = fleetstatus.HookFailed, false
+	}
+	if hasHookFailed || isLinkedUndrain {
+		m.IsDrained, m.HasFailedUndrain = false, m.HasFailedUndrain || m.IsDrained
 	}
 }
 

@@ -115,6 +115,10 @@ func TestDrainWithoutASwitchIsUndoneWithoutAGrant(t *testing.T) {
 		"crash":         func(s *testServer) { s.inputs.HasController = false; s.restartProcess() },
 		"failed drain":  func(s *testServer) { s.FinishAction(Result{FailureCause: "error"}) },
 		"failed switch": func(s *testServer) { s.FinishAction(Result{}); s.AbortAttempt("error") },
+		"failed drain with revert": func(s *testServer) {
+			s.config.RevertsOnFailure = true
+			s.FinishAction(Result{FailureCause: "error"})
+		},
 	} {
 		s := newTestServer(Config{HasPreActivationHook: true})
 		s.publishRelease("v2")

@@ -36,6 +36,9 @@ func (v *View) GetReport() fleetstatus.ChannelReport {
 		report.ActivePosition, report.IsConfirmed = record.Position{}, false
 		report.Reason = strings.TrimSuffix(v.explainWrongVariant()+"; "+report.Reason, "; ")
 	}
+	if reason := v.explainUnendedDrain(); reason != "" {
+		report.Reason = strings.TrimPrefix(report.Reason+"; "+reason, "; ")
+	}
 	report.IsConfirmedWithoutPlan = report.IsConfirmed && v.ConfirmedPlanPosition != v.Current.Position
 	for _, past := range slices.Backward(v.Channel.PastRollouts) {
 		if past.Outcome == string(fleetstatus.OutcomeUnknown) && slices.Contains(v.survivedPositions[:], past.Release.Position) {

@@ -92,7 +92,7 @@ const (
 	PurposeRevert Purpose = "revert"
 	// PurposeRelink restores a lost symlink. The hook is then pending.
 	PurposeRelink Purpose = "relink"
-	// PurposeUndrain runs the activation hook of State.Current after a drain that no switch has followed.
+	// PurposeUndrain runs the activation hook of State.Current, or else of the symlink's target, after a drain that no switch has followed.
 	PurposeUndrain Purpose = "undrain"
 )
 
@@ -139,12 +139,16 @@ type State struct {
 	HasExitedCleanly bool `json:"has_exited_cleanly,omitzero"`
 	// IsDrained is set from the start of a pre-activation hook until the end of the next activation hook.
 	IsDrained bool `json:"is_drained,omitzero"`
+	// HasFailedUndrain is set from a failure that has cleared IsDrained until a hook succeeds, or another channel adopts the drain.
+	HasFailedUndrain bool `json:"has_failed_undrain,omitzero"`
 	// HasHookCrashed is set from a crash during the hook of Current until the next switch or the end of a hook.
 	HasHookCrashed bool `json:"has_hook_crashed,omitzero"`
 	// IsRetryAfterRepair is set from the ApplyRepair that makes a failed hook pending until the next granted attempt.
 	IsRetryAfterRepair bool `json:"is_retry_after_repair,omitzero"`
 	// IsRestored is set from the restore of a backup until an activation succeeds. The service may run any release meanwhile.
 	IsRestored bool `json:"is_restored,omitzero"`
+	// HasGrantSinceRestore is set with IsRestored from the first granted attempt. UnprovenPosition then includes the controller's history.
+	HasGrantSinceRestore bool `json:"has_grant_since_restore,omitzero"`
 	// HasUnconfirmedCrash is set from a start during the first hook of Current until the controller answers. The disk may be a snapshot.
 	HasUnconfirmedCrash bool `json:"has_unconfirmed_crash,omitzero"`
 	// RejoinPosition is that of the first confirmed record of a new or restored disk, and UnprovenPosition the highest

@@ -2,6 +2,7 @@ package activationstate
 
 import (
 	"fmt"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
@@ -12,7 +13,7 @@ import (
 // loaded, until a retry-hook names it.
 
 func (m *Machine) markRestored() {
-	m.IsRestored, m.HasUnconfirmedCrash = true, false
+	m.IsRestored, m.HasUnconfirmedCrash, m.HasGrantSinceRestore = true, false, false
 	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
 	m.RequestReload()
 }
@@ -67,12 +68,42 @@ func (v *View) isRestoredReloadWithheld() bool {
 	if v.hasOperatorConsent() {
 		return v.isWithdrawn(v.Current, v.inputs.Fleet.Position)
 	}
+	if v.IsDrained && v.HasGrantSinceRestore { // A pending release alone does not keep the server out of service.
+		return v.mayHavePassed(v.getLastSwitchPosition())
+	}
 	return v.IsRestored && v.isRestoredRevertWithheld()
 }
 
 // isRestoredRevertWithheld reports whether the service may run a later release than the last attempt that the disk shows.
 func (v *View) isRestoredRevertWithheld() bool {
-	return v.IsPending(v.Selected) || v.mayHavePassed(getMaxPosition(v.Current.Position, v.Failure.ReleasePosition))
+	return v.IsPending(v.Selected) || v.mayHavePassed(v.getLastSwitchPosition())
+}
+
+// getLastSwitchPosition returns the highest position whose activation hook the disk shows. A failed drain or switch precedes that hook.
+func (s *State) getLastSwitchPosition() record.Position {
+	if s.Failure.Action != ActionNone {
+		return s.Current.Position
+	}
+	return getMaxPosition(s.Current.Position, s.Failure.ReleasePosition)
+}
+
+// explainUnendedDrain returns why a new or restored disk keeps the server drained, or "".
+func (v *View) explainUnendedDrain() string {
+	const prefix = "the server stays drained until its next activation, since "
+	switch {
+	case !v.hasUnprovenDisk() || !v.inputs.IsCaughtUp || v.Attempt != Attempt{} || v.findDueAttempt() != Attempt{}:
+		return ""
+	case v.HasFailedUndrain && v.Current == Release{}:
+		return prefix + "the activation hook has failed for the release of current"
+	case !v.IsDrained:
+		return ""
+	case v.Current == Release{} && !slices.Contains(v.inputs.HeldDigests, v.inputs.LinkedDigest):
+		return prefix + "the release of current is not verified"
+	case v.Current == Release{} || v.isRestoredReloadWithheld():
+		return prefix + "its service may have loaded a later release than current; see retry-hook " + v.config.Self.Name
+	default:
+		return ""
+	}
 }
 
 // explainUnprovenDisk returns why a new or restored disk keeps the server from loading a release, or "".

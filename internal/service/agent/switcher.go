@@ -127,7 +127,7 @@ func (s *switcher) ListActivators() []*activation.Activator {
 // isIdle reports whether the activator has no attempt, and no drain to end.
 func (s *switcher) isIdle() bool {
 	machine := s.activator.GetMachine()
-	return machine.Attempt == activationstate.Attempt{} && !machine.IsDrained
+	return machine.Attempt == activationstate.Attempt{} && !machine.IsDrained && !machine.HasFailedUndrain
 }
 
 // repairedRelease is the part of storage.Release that a repairObserver needs.
