@@ -11,3 +11,5 @@
 **Cost and limits.** A `retry-hook` that was pending at the upgrade must be repeated.
 
 **Tests.** `TestImportedFailureEndsOnlyByASuccess`.
+
+**A bug of that fix.** The fourth version also records a failure for a server that stops during its hook, so an upgrade could leave a healthy server failed for good. `TestRackWithBothVersionsKeepsItsLimit` showed it in 4 of 48 runs with an interrupted hook. The failure now also ends once the server reports that release without a failure (`TestImportedFailureOfAnInterruptedHookEndsWithItsReport`).

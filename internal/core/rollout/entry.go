@@ -122,6 +122,7 @@ func (p *pass) deriveEntry(rollout *Rollout, server *Server, isOpen bool, previo
 
 // applyReport returns the entry that follows from the last report of server.
 func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry {
+	entry = resolveImportedFailure(rollout, server, entry)
 	if server.IsReachable && (entry.Phase == PhaseAbsent || entry.Phase == PhaseUnknown) {
 		entry = p.deriveEntry(rollout, server, p.isOpen(rollout), entry)
 	}

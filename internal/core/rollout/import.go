@@ -8,8 +8,10 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
+const importedCause = "the activation failed before the upgrade"
+
 // ImportRollout returns s with a rollout that a version before the controller has recorded. unfinished
-// says for each server without a success whether it has failed. It gets a self-granted entry, whose failure only a success or a command ends.
+// says for each server without a success whether it has failed. It gets a self-granted entry, whose failure only its own report of that release or a command ends.
 func (s State) ImportRollout(fleet record.State, channelName string, position record.Position, hasSucceeded bool, unfinished map[topology.Member]bool) State {
 	channel := fleet.GetChannel(channelName)
 	release := findRelease(channel, position)
@@ -24,7 +26,7 @@ func (s State) ImportRollout(fleet record.State, channelName string, position re
 	for member, hasFailed := range unfinished {
 		entry := Entry{Phase: PhaseGranted, IsSelfGranted: true, Location: member.Location, IsCanary: release == channel.Staged}
 		if hasFailed {
-			entry.Phase, entry.Cause = PhaseFailed, "the activation failed before the upgrade"
+			entry.Phase, entry.Cause = PhaseFailed, importedCause
 			entry.RecordPosition = slices.MaxFunc([]record.Position{position, channel.HookRetryPosition, channel.HaltClearedPosition}, record.Position.Compare)
 		}
 		rollout.Entries[member.Name] = entry
@@ -34,4 +36,14 @@ func (s State) ImportRollout(fleet record.State, channelName string, position re
 	maps.Copy(next.Channels, s.Channels)
 	next.Channels[channelName] = controlled
 	return next
+}
+
+// resolveImportedFailure returns entry as a grant if its server runs the release, and reports no failure of it.
+// Earlier versions also recorded a failure for a server that stopped during its hook, as it does for its upgrade.
+func resolveImportedFailure(rollout *Rollout, server *Server, entry Entry) Entry {
+	report := server.Report
+	if entry.Cause != importedCause || !server.IsReachable || report.RunningPosition != rollout.Position || report.FailedPosition == rollout.Position {
+		return entry
+	}
+	return Entry{Phase: PhaseGranted, IsSelfGranted: true, Location: entry.Location, IsCanary: entry.IsCanary}
 }

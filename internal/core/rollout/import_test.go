@@ -21,3 +21,13 @@ func TestImportedFailureEndsOnlyByASuccess(t *testing.T) {
 		require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), expected)
 	}
 }
+
+func TestImportedFailureOfAnInterruptedHookEndsWithItsReport(t *testing.T) {
+	fleet, servers := newLargeFleet()
+	for expected, failedPosition := range map[int]record.Position{0: {}, 1: fleet.Position} {
+		state := State{}.ImportRollout(fleet, "llm", fleet.Position, false, map[topology.Member]bool{servers[0].Member: true})
+		servers[0].Report = Report{RunningName: "v2", RunningPosition: fleet.Position, FailedPosition: failedPosition}
+		state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[:2]}})
+		require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), expected)
+	}
+}
