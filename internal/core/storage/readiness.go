@@ -25,6 +25,8 @@ var ErrIncomplete = errors.New("the active release is incomplete")
 type incompleteMarks struct {
 	mutex    sync.Mutex
 	isMarked map[string]bool
+	// lockedFile has the locks of setLock, or is nil.
+	lockedFile *os.File
 }
 
 // CheckActiveComplete returns nil if channel has an active release of which every piece is verified and durable.
@@ -63,6 +65,7 @@ func (s *Store) UpdateIncompleteMark(channel string) {
 	if marks.isMarked == nil {
 		marks.isMarked = map[string]bool{}
 	}
+	_ = marks.setLock(s.directory, channel, isIncomplete) // It matters only while storeMark fails, and is then repeated.
 	if delete(marks.isMarked, channel); s.storeMark(getSymlinkPath(s.directory, channel)+incompleteSuffix, isIncomplete) == nil {
 		marks.isMarked[channel] = isIncomplete
 	}
@@ -106,6 +109,9 @@ func ResolveActive(dataDirectory, channel string, labels topology.Labels) (symli
 	}
 	if _, markErr := os.Lstat(symlinkPath + incompleteSuffix); err == nil && markErr == nil {
 		err = ErrIncomplete
+	}
+	if err == nil {
+		err = checkIncompleteLock(dataDirectory, channel)
 	}
 	if err == nil && labels != "" && hasOtherVariant(symlinkPath, labels) {
 		err = errWrongVariant

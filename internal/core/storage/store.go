@@ -200,6 +200,7 @@ func (s *Store) Close() error {
 	}
 	s.handles.evictAll()
 	s.watcher.close()
+	s.incompleteMarks.releaseLocks()
 	return errors.Join(append(errs, s.lock.Close())...)
 }
 
