@@ -10,6 +10,6 @@
 
 **Rejected.** By reasoning: failing without the list, which would block every rollback on a full disk.
 
-**Cost.** A run that is killed on a full disk still forgets them.
+**Cost.** A run that is killed needs [marker files](killed-triton-hook-forgot-a-model.md).
 
 **Tests.** `TestTritonHookKeepsAModelThatItCannotRecord`.

@@ -49,7 +49,7 @@ func runHook(t *testing.T, name string, environment []string, args ...string) (s
 func buildSearchPath(t *testing.T, scripts map[string]string) []string {
 	t.Helper()
 	directory := t.TempDir()
-	for _, name := range []string{"curl", "flock", "sed", "sleep", "tr", "systemctl"} {
+	for _, name := range []string{"curl", "flock", "rm", "sed", "sleep", "tr", "systemctl"} {
 		script, isReplaced := scripts[name]
 		if original, err := exec.LookPath(name); !isReplaced && err == nil && name != "systemctl" {
 			require.NoError(t, os.Symlink(original, filepath.Join(directory, name)))

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -419,4 +420,30 @@ func TestTritonHookKeepsAModelThatItCannotRecord(t *testing.T) {
 		require.Equal(t, directory == newer, err != nil, output)
 	}
 	require.Equal(t, map[string]string{"translate": "v1", "encoder": "v1", "vad": "v1"}, triton.listServedVersions())
+}
+
+func TestKilledTritonHookKeepsAModelOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	releasesDirectory := t.TempDir()
+	directory := filepath.Join(releasesDirectory, "v1")
+	require.NoError(t, os.Symlink(WriteFiles(t, buildTritonRelease("v1")), directory))
+	require.NoError(t, os.Symlink(filepath.Join("absent", "list"), filepath.Join(releasesDirectory, ".reload-triton-default")))
+	triton, url := startTriton(t, directory)
+	require.NoError(t, triton.loadModel("vad", true))
+	curlPath, err := exec.LookPath("curl")
+	require.NoError(t, err)
+	// The shell writes its ID, since the parent of curl may be a subshell.
+	idPath := filepath.Join(t.TempDir(), "id")
+	searchPath := buildSearchPath(t, map[string]string{"curl": `case "$*" in */load) read -r id <` + idPath + `; kill -KILL "$id"; exit 1;; esac; exec ` + curlPath + ` "$@"`})
+	environment := []string{"RACKSWARM_RELEASE_PATH=" + directory}
+	killed := exec.CommandContext(t.Context(), "/bin/sh", "-c", `echo $$ >"$0"; exec "$@"`, idPath, findHook(t, "reload-triton"), "translate", url)
+	killed.Env = append(searchPath, environment...)
+	require.ErrorContains(t, killed.Run(), "killed")
+	require.NotContains(t, triton.listServedVersions(), "vad")
+	output, err := runHook(t, "reload-triton", environment, "translate", url)
+	require.NoError(t, err, output)
+	require.Contains(t, triton.listServedVersions(), "vad")
+	markerPaths, err := filepath.Glob(filepath.Join(releasesDirectory, "*@*"))
+	require.NoError(t, err)
+	require.Empty(t, markerPaths)
 }
