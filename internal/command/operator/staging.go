@@ -37,7 +37,7 @@ func (c *channelEdit) checkCanariesKnown(snapshot *fleetstatus.Snapshot) error {
 	}
 	state := snapshot.Controller.Channels[c.next.ActionChannel].FindRollout(c.Staged.Position)
 	for _, server := range snapshot.ListServers(c.next.ActionChannel) {
-		if c.SelectRelease(server.Member) == c.Staged && isCanaryUnknown(server, state.GetEntry(server.Name)) && !c.next.IsCordoned(server.Name) && !server.IsEphemeral {
+		if c.SelectRelease(server.Member) == c.Staged && isCanaryUnknown(server, state.GetEntry(server.Name)) && !c.next.IsCordoned(server.Name) {
 			return fmt.Errorf("cannot replace the staged release %q: the trackers do not know whether its canary %s runs it; start that server, or run cordon or remove-node",
 				c.Staged.Name, fleetstatus.EscapeText(server.Name))
 		}

@@ -44,6 +44,8 @@ func TestStagingNeedsTheStateOfEveryUncordonedCanary(t *testing.T) {
 	snapshot := &fleetstatus.Snapshot{Nodes: []fleetstatus.NodeStatus{{Member: topology.Member{Name: "canary"}}, {Member: topology.Member{Name: "other"}}}}
 	require.ErrorContains(t, stageRelease(nil), "no tracker has reported")
 	require.ErrorContains(t, stageRelease(snapshot), "whether its canary canary runs it")
+	snapshot.Nodes[0].IsEphemeral = true
+	require.ErrorContains(t, stageRelease(snapshot), "whether its canary canary runs it")
 	require.NoError(t, stageRelease(snapshot, "canary"))
 	require.Equal(t, "v1", rollout.ListCandidates(model.getChannel(), topology.Member{Name: "canary"})[0].Name)
 }
