@@ -81,7 +81,6 @@ func (v *View) findDueAttempt() Attempt {
 	isIntact := v.isVerified(v.Current) && !v.IsSymlinkLost()
 	canReload := isIntact && !v.isReloadWithheld()
 	isUndrainDue := v.IsDrained && (activation == Attempt{} || !v.inputs.HasController)
-	_, isListed := v.inputs.Fleet.Channels[v.config.Channel]
 	switch {
 	case v.isPermitted(activation):
 		return activation
@@ -93,7 +92,7 @@ func (v *View) findDueAttempt() Attempt {
 		return Attempt{Purpose: PurposeUndrain, Release: v.Current, Action: ActionLoad}
 	case isUndrainDue && v.canUndrainLinked():
 		return Attempt{Purpose: PurposeUndrain, Release: v.describeLinked(), Action: ActionLoad}
-	case isUndrainDue && v.Current == Release{} && v.linkedID == manifest.Digest{}, !isListed && (v.IsDrained || v.HasFailedUndrain):
+	case isUndrainDue && v.Current == Release{} && v.linkedID == manifest.Digest{}, v.isChannelRemoved && (v.IsDrained || v.HasFailedUndrain):
 		return Attempt{Purpose: PurposeUndrain, Action: ActionDelegateDrain}
 	case activation == Attempt{} && canReload && v.HookState == fleetstatus.HookPending:
 		return v.prependDrain(Attempt{Purpose: PurposeRepeat, Release: v.Current, Action: ActionLoad, NeedsGrant: true})

@@ -122,3 +122,14 @@ func TestRemovedChannelDelegatesTheDrainOfItsFailedHook(t *testing.T) {
 	s.FinishAction(Result{})
 	require.Zero(t, s.Decide(inputs))
 }
+
+func TestRemovedChannelDoesNotAdoptItsOwnDrain(t *testing.T) {
+	s := newTestServer(Config{HasPreActivationHook: true})
+	s.publishRelease("v2")
+	s.runActionsUntil("load v2")
+	s.FinishAction(Result{IsCancelled: true})
+	inputs := s.getInputs()
+	inputs.Fleet.Channels = nil
+	require.Equal(t, ActionDelegateDrain, s.Decide(inputs).Kind)
+	require.False(t, s.CanAdoptDrain())
+}

@@ -42,6 +42,8 @@ type Machine struct {
 	// isLatestLoad is set once the service is known to have loaded no release after Current. State
 	// does not prove that, since the restore of a block snapshot is not detected.
 	isLatestLoad bool
+	// isChannelRemoved is set while the confirmed record lacks the channel.
+	isChannelRemoved bool
 	// survivedPositions are those of the last activations whose hooks have succeeded since the last crash, newest first.
 	survivedPositions [record.MaxPastRolloutCount + 1]record.Position
 
@@ -208,7 +210,7 @@ func (m *Machine) failAttempt(cause string) {
 
 // CanAdoptDrain reports whether the hook of Current can end a drain of another channel, once Attempt has ended.
 func (m *Machine) CanAdoptDrain() bool {
-	return m.config.HasPreActivationHook && m.Current != Release{} && m.HookState != fleetstatus.HookFailed
+	return m.config.HasPreActivationHook && m.Current != Release{} && m.HookState != fleetstatus.HookFailed && !m.isChannelRemoved
 }
 
 // AdoptDrain completes the ActionDelegateDrain of another channel. Attempt must be zero.

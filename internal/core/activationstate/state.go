@@ -73,7 +73,7 @@ const (
 	ActionSwitch ActionKind = "switch"
 	// ActionLoad runs the activation hook, and then the health check until it passes.
 	ActionLoad ActionKind = "load"
-	// ActionDelegateDrain passes the drain to another channel of the server, since this one has no release whose hook could end it.
+	// ActionDelegateDrain passes the drain to another channel of the server, since this one is removed, or has no release whose hook could end it.
 	ActionDelegateDrain ActionKind = "delegate-drain"
 	// ActionCancel interrupts the running action, which still ends with Machine.FinishAction.
 	ActionCancel ActionKind = "cancel"

@@ -35,6 +35,8 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 	}
 	fleet.Channels = map[string]record.Channel{name: fleet.GetChannel(name).ResolveRehash(self)}
 	v := &View{Machine: *m, Channel: fleet.GetChannel(name), inputs: inputs}
+	_, isListed := inputs.Fleet.Channels[name]
+	v.isChannelRemoved = inputs.IsCaughtUp && !isListed
 	candidates := slices.DeleteFunc(rollout.ListCandidates(v.Channel, self), func(release *record.Release) bool { return release.Position == inputs.LostPosition })
 	if len(candidates) > 0 {
 		v.Selected = candidates[0]
