@@ -437,7 +437,7 @@ func TestKilledTritonHookKeepsAModelOnAFullDisk(t *testing.T) {
 	searchPath := buildSearchPath(t, map[string]string{"curl": `case "$*" in */load) read -r id <` + idPath + `; kill -KILL "$id"; exit 1;; esac; exec ` + curlPath + ` "$@"`})
 	environment := []string{"RACKSWARM_RELEASE_PATH=" + directory}
 	killed := exec.CommandContext(t.Context(), "/bin/sh", "-c", `echo $$ >"$0"; exec "$@"`, idPath, findHook(t, "reload-triton"), "translate", url)
-	killed.Env = append(searchPath, environment...)
+	killed.Env = slices.Concat(searchPath, environment)
 	require.ErrorContains(t, killed.Run(), "killed")
 	require.NotContains(t, triton.listServedVersions(), "vad")
 	output, err := runHook(t, "reload-triton", environment, "translate", url)
