@@ -93,3 +93,22 @@ func TestGapBetweenHealthyReportsIsNoHealthyTime(t *testing.T) {
 		require.Equal(t, 8*time.Second-2*reconcileInterval, f.getOnlyControlledServer(f.startedAt).HealthyTime)
 	})
 }
+
+func TestServerBecomesReachableTogetherWithItsReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		servers := f.startFleet(2)
+		f.advance(time.Second)
+		f.restart(t.TempDir())
+		f.connect(servers...)
+		// The table of the first server makes the digest of the second known, and no pass of the reconciler precedes its next report.
+		upload := servers[0].buildReport()
+		upload.Membership = servers[0].table.ListChanges(0)
+		require.NoError(t, f.handleMessage(servers[0].session, upload, time.Now()))
+		require.NoError(t, f.handleMessage(servers[1].session, servers[1].buildReport(), time.Now()))
+
+		known := f.nodes[servers[1].member.Name]
+		require.True(t, known.isReachable(time.Now()))
+		require.Same(t, servers[1].session.report, known.lastReport)
+	})
+}

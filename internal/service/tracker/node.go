@@ -55,6 +55,11 @@ func (n *node) electOwner(now time.Time) {
 			n.owner = candidate
 		}
 	}
+	n.adoptOwnerReport()
+}
+
+// adoptOwnerReport must follow each change of the owner or of its base, so that a reachable node has the report of its running process.
+func (n *node) adoptOwnerReport() {
 	if n.owner != nil && n.owner.base != nil {
 		n.lastReport = n.owner.report
 	}

@@ -138,6 +138,9 @@ func (t *Tracker) resolveDigest(current *session) {
 	if current.base == nil || found.version > current.base.version {
 		current.base = &found
 	}
+	if current.node != nil {
+		current.node.adoptOwnerReport()
+	}
 }
 
 // hasNewerState reports whether the node holds a record or an entry that the tracker may lack.
