@@ -40,14 +40,15 @@ func isHalted(server ServerStatus) bool {
 	return strings.Contains(server.Reason, "rolling activation halted")
 }
 
-// waitForHalt returns the agents that have switched to release name, once all others report a halt.
+// waitForHalt returns the agents that have switched to release name or died in its hook, once all others report a halt.
 func waitForHalt(t *testing.T, fleet *Fleet, name string) (switched, halted []*Node) {
 	t.Helper()
 	WaitUntil(t, "every server has switched or halted", func() bool {
 		switched, halted = nil, nil
 		servers := fleet.GetStatus().Servers
 		for _, agent := range fleet.Agents {
-			if strings.Contains(agent.ReadStderr(), `msg="release activated" release=`+name) {
+			// The log is queued, so crashCommand can end the agent before it has written the line.
+			if !agent.IsRunning() || strings.Contains(agent.ReadStderr(), `msg="release activated" release=`+name) {
 				switched = append(switched, agent)
 			} else if slices.ContainsFunc(servers, func(server ServerStatus) bool { return server.Name == agent.Name && isHalted(server) }) {
 				halted = append(halted, agent)
@@ -76,9 +77,11 @@ func TestReleaseThatCrashesItsHostsHaltsTheRack(t *testing.T) {
 	fleet := startRack(t, 6, "--activation-hook", `[ "$1" != bad ] || `+crashCommand)
 	source := WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
-	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "bad")
+	bad := WriteRelease(t, 2, smallSize)
+	fleet.MustRun("publish", bad, "--name", "bad")
 	crashed, _ := waitForHalt(t, fleet, "bad")
 	require.Len(t, crashed, 1, "a silent server keeps the only slot")
+	crashed[0].RequireActive(bad)
 
 	fleet.MustRun("rollback", "v1")
 	for _, agent := range crashed {
@@ -141,8 +144,9 @@ func TestClearHaltContinuesTheRolloutWithoutTheFailedServers(t *testing.T) {
 	fleet := startRack(t, 4, "--activation-hook", repaired.buildTest()+" || "+crashCommand)
 	source := WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", source, "--name", "v1")
-	_, halted := waitForHalt(t, fleet, "v1")
+	crashed, halted := waitForHalt(t, fleet, "v1")
 	require.Len(t, halted, 3)
+	crashed[0].RequireActive(source)
 
 	repaired.create(t)
 	fleet.MustRun("clear-halt")
