@@ -74,7 +74,7 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
-		if later := findLaterRelease(channel, head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position); later != nil && later.Name != name {
+		if later := findLaterRelease(head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position); later != nil && later.Name != name {
 			return fmt.Errorf("%w: a later command selected release %q during the reread of release %q; repeat the rollback if it is still needed, "+
 				"with --skip-rehash to omit the reread", ErrUnchanged, later.Name, name)
 		}
@@ -83,23 +83,18 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 }
 
 // findLaterRelease returns the release of current to which a rollback yields, or nil: one that servers may run, and whose
-// command began after the record at startPosition. initial is the channel in that record.
-func findLaterRelease(initial, current record.Channel, startPosition record.Position) *record.Release {
+// command began after the record at startPosition.
+func findLaterRelease(current record.Channel, startPosition record.Position) *record.Release {
 	releases := []*record.Release{current.Active}
 	if len(current.Canaries) > 0 {
 		releases = append(releases, current.Staged)
 	}
 	for _, release := range releases {
-		if release != nil && release.SelectedPosition.Compare(startPosition) > 0 && !isBeingPublished(initial, release) {
+		if release != nil && release.SelectedPosition.Compare(startPosition) > 0 {
 			return release
 		}
 	}
 	return nil
-}
-
-// isBeingPublished reports whether channel lists a publication of release, which may be nil. A repetition of that command keeps its rank.
-func isBeingPublished(channel record.Channel, release *record.Release) bool {
-	return slices.ContainsFunc(channel.Publications, func(publication record.Publication) bool { return isNamed(release, publication.ReleaseName) })
 }
 
 // findIntactCopy asks the reachable holders to reread, origins first, until one is intact. It adds those that it asks to lease.

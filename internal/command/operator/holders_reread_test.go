@@ -41,14 +41,36 @@ func TestRollbackYieldsOnlyToALaterActivation(t *testing.T) {
 		earlier := model.startPublication("v3", isStaged)
 		initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
 		require.NoError(t, model.applyChange(earlier.commitRelease))
-		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+		require.Nil(t, findLaterRelease(model.getChannel(), startPosition))
 		isNeeded, err := checkPreviousTarget(initial, model.getChannel(), "v1")
 		require.NoError(t, err)
 		require.True(t, isNeeded)
 
 		model.publishRelease(t, "checkpoint", true)
-		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+		require.Nil(t, findLaterRelease(model.getChannel(), startPosition))
 		model.publishRelease(t, "fix", false)
-		require.Equal(t, "fix", findLaterRelease(initial, model.getChannel(), startPosition).Name)
+		require.Equal(t, "fix", findLaterRelease(model.getChannel(), startPosition).Name)
+	}
+}
+
+func TestRollbackYieldsToALaterCommandUnderTheNameOfAnEarlierPublication(t *testing.T) {
+	for _, command := range []string{"activate", "publish"} {
+		t.Run(command, func(t *testing.T) {
+			var model fleetModel
+			model.publishRelease(t, "v1", false)
+			model.publishRelease(t, "v2", false)
+			earlier := model.startPublication("v3", true)
+			initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
+			if command == "publish" {
+				model.publishRelease(t, "v3", false)
+			} else {
+				require.NoError(t, model.applyChange(earlier.commitRelease))
+				require.NoError(t, model.applyChange(func(channel *channelEdit) error { return channel.activateStaged("v3", nil, false) }))
+			}
+
+			require.True(t, isNamed(findLaterRelease(model.getChannel(), startPosition), "v3"))
+			_, err := checkPreviousTarget(initial, model.getChannel(), "v1")
+			require.ErrorIs(t, err, ErrSuperseded)
+		})
 	}
 }

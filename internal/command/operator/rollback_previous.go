@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/rolloutreport"
@@ -58,12 +59,17 @@ func checkPreviousTarget(observed, current record.Channel, targetName string) (i
 	switch {
 	case fleetstatus.IsRolledBack(current) && current.Active.Name == targetName:
 		return false, nil
-	case isBeingPublished(observed, current.Active) && !current.Active.IsRollback && current.Active.Name != targetName && len(current.Canaries) == 0,
-		isBeingPublished(observed, current.Staged) && reflect.DeepEqual(observed.Active, current.Active) && len(current.Canaries) == 0:
+	case isSelectedByPublication(observed, current.Active) && !current.Active.IsRollback && current.Active.Name != targetName && len(current.Canaries) == 0,
+		isSelectedByPublication(observed, current.Staged) && reflect.DeepEqual(observed.Active, current.Active) && len(current.Canaries) == 0:
 		return true, nil // The rollback supersedes a publication that began before it.
 	case !reflect.DeepEqual(observed.Active, current.Active), !reflect.DeepEqual(observed.Staged, current.Staged), len(observed.Canaries) != len(current.Canaries):
 		return false, fmt.Errorf("the rollback to release %q was %w by %s, and has changed nothing", targetName, ErrSuperseded, describeTarget(current))
 	default:
 		return true, nil
 	}
+}
+
+// isSelectedByPublication reports whether a publication that channel lists is the last command to have selected release, which may be nil.
+func isSelectedByPublication(channel record.Channel, release *record.Release) bool {
+	return release != nil && slices.ContainsFunc(channel.Publications, func(publication record.Publication) bool { return publication.Position == release.SelectedPosition })
 }

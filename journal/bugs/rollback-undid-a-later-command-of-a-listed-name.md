@@ -1,0 +1,13 @@
+# A rollback undid a later command under the name of an earlier publication
+
+**Found by.** A model, as an independent tester of [an earlier fix](earlier-upload-refused-a-rollback.md), which had caused it.
+
+**How it showed.** `publish --stage v3` was uploading when `rollback v1` began its reread. It committed, and `activate v3` exited with 0. The rollback then replaced v3. So it did after `publish` of a fix under the name of a killed publication.
+
+**Cause.** The command recognized the publications that it supersedes by their release name.
+
+**Fix.** It compares the position at which the last selecting command began.
+
+**Cost and limits.** A repetition of an earlier publication that begins and commits during the reread now counts as a later command, so the rollback is refused and must be repeated.
+
+**Tests.** `TestRollbackYieldsToALaterCommandUnderTheNameOfAnEarlierPublication` failed before the fix.
