@@ -77,3 +77,33 @@ func TestConsentEvictsTheOldestReleaseAlthoughAnotherOriginHasReliedOnIt(t *test
 	publishSequence(t, fleet, 4, 4, largeSize, "--copies", "1", "--allow-eviction")
 	waitForHolders(t, fleet, 1, "v2", "v3", "v4") // The origin has no room for a fourth.
 }
+
+func TestPinsOfAnEarlierOriginProcessBlockNoRollback(t *testing.T) {
+	t.Parallel()
+	for name, isRestarted := range map[string]bool{"killed and restarted": true, "stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := StartFleet(t, 2)
+			origin := fleet.Origins[0]
+			for _, agent := range fleet.Agents {
+				restartOnSmallDisk(t, agent, 2*largeSize+largeSize/2)
+			}
+			fleet.StartAgent("ams", "r1", "--retain-releases", "3")
+			fleet.WaitUntilRegistered()
+			publishSequence(t, fleet, 1, 3, largeSize, "--wait")
+			fleet.MustRun("pause")
+			origin.Stop()
+			origin.EraseDataDirectory()
+			origin.Start()
+			origin.WaitForStderr("servers keep rollback releases until their refill")
+			if isRestarted {
+				origin.Kill()
+				origin.Start()
+				fleet.WaitUntilRegistered()
+			} else {
+				origin.Stop()
+			}
+			fleet.MustRun("rollback", "v1", "--wait", "--timeout", "60s") // A pin lasts 3 minutes.
+		})
+	}
+}

@@ -2,7 +2,10 @@ package e2e
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,6 +77,36 @@ func TestNewOriginIsReadyOnlyWithTheRollbackReleases(t *testing.T) {
 	added.WaitForStderr("node started")
 	fleet.Origins[0].Start()
 	waitForReadiness(http.StatusOK, "ready")
+}
+
+func TestNewOriginWaitsForAServerThatIsLoadingItsManifests(t *testing.T) {
+	t.Parallel()
+	fleet, metricsAddress := StartFleet(t, 1), ReserveAddress(t)
+	origin, agent := fleet.Origins[0], fleet.Agents[0]
+	publishSequence(t, fleet, 1, 2, smallSize, "--wait")
+	origin.Stop()
+	origin.EraseDataDirectory()
+	agent.Stop()
+	paths, err := filepath.Glob(filepath.Join(agent.DataDirectory, "manifests", "*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths { // Opening a FIFO blocks, like a slow disk.
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, syscall.Mkfifo(path, 0o600))
+	}
+	agent.Start()
+	defer agent.Kill()
+	origin.Args = append(origin.Args, "--metrics-listen", metricsAddress)
+	origin.Start()
+	origin.WaitForStderr("node started")
+	var isReady bool
+	WaitUntil(t, "the origin has surveyed the servers", func() bool {
+		status, body := fetchPage(t, metricsAddress, "/readyz")
+		isReady = status == http.StatusOK
+		return isReady || strings.Contains(body, "a server may hold it")
+	})
+	require.NotContains(t, agent.ReadStderr(), "node started")
+	knownissue.ExpectFailure(t, "the origin is ready although a starting server holds releases that it lacks", isReady)
 }
 
 func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {

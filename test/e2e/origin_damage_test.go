@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -70,4 +71,28 @@ func TestRestartedOriginRepairsItselfDuringAPause(t *testing.T) {
 	}
 	origin.Start()
 	WaitUntil(t, "the origin has every piece again", func() bool { return measurePacks(t, origin) >= largeSize })
+}
+
+func TestPausedOriginRepairsTheManifestOfARollbackRelease(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	origin := fleet.Origins[0]
+	publishSequence(t, fleet, 1, 1, smallSize, "--wait")
+	paths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "pieces", "*.document"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
+	fleet.MustRun("pause")
+	origin.WaitForStderr("action=pause")
+	origin.Stop()
+	intact, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.WriteFile(paths[0], make([]byte, len(intact)), 0o600))
+	origin.Start()
+	WaitUntil(t, "the origin has repaired the manifest of v1", func() bool {
+		stored, _ := os.ReadFile(paths[0]) // The origin may have deleted the damaged file.
+		return bytes.Equal(stored, intact)
+	})
+	waitForHolders(t, fleet, 2, "v1")
 }

@@ -48,7 +48,7 @@ func repeatClosedCheck(ctx context.Context, runCheck func() time.Duration) {
 // duration omits the hashing, which the next call does not repeat.
 func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool, duration time.Duration) {
 	s.mutex.Lock()
-	states, changeCount := maps.Clone(s.closed), s.changeCount
+	states, changeCount, hasPolicy := maps.Clone(s.closed), s.changeCount, s.policy != nil
 	maps.DeleteFunc(s.layouts, func(id manifest.Digest, _ *cachedLayout) bool { return states[id] == closedState{} })
 	maps.DeleteFunc(states, func(id manifest.Digest, _ closedState) bool { return s.releases[id] != nil })
 	maps.DeleteFunc(s.unsealed, func(id manifest.Digest, _ unsealedFiles) bool { return states[id] == closedState{} })
@@ -58,8 +58,9 @@ func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool, durat
 		isComplete, hashDuration := s.checkClosedRelease(ctx, id, state)
 		duration += time.Since(startTime) - hashDuration
 		s.mutex.Lock()
-		if isComplete != state.isComplete && s.changeCount == changeCount && s.claims[id] == nil && s.closed[id] == state {
-			state.isComplete, hasChanged = isComplete, true
+		if (s.changeCount == changeCount || isComplete == state.isComplete) && s.claims[id] == nil && s.closed[id] == state {
+			hasChanged = hasChanged || isComplete != state.isComplete
+			state.isComplete, state.isUnchecked = isComplete, state.isUnchecked && !hasPolicy // Without a policy, nothing is hashed.
 			s.closed[id] = state
 		}
 		s.mutex.Unlock()

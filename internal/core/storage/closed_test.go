@@ -37,8 +37,10 @@ func TestInventoryFollowsTheFilesOfAClosedRelease(t *testing.T) {
 			if store = reopenStore(t, store); test.isDeleted {
 				require.NoError(t, store.disk.removeAll(store.GetReleasePath(f.digest)))
 			}
+			require.Equal(t, test.losesIndex, slices.Contains(store.ListUnchecked(), f.digest))
 			store.SetPolicy(newPolicy(retention.ClassRollback, f.digest))
 			store.checkClosedReleases(t.Context())
+			require.Empty(t, store.ListUnchecked())
 			require.Equal(t, test.isExpected, len(store.GetInventory().CompleteReleases) == 1)
 			_, err := store.OpenReader(f.digest)
 			require.Equal(t, test.isExpected, err == nil)

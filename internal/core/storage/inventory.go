@@ -41,13 +41,23 @@ func (s *Store) GetInventory() Inventory {
 	return Inventory{CompleteReleases: slices.Compact(digests), AvailableBytes: s.space.availableBytes, ReclaimableBytes: s.space.reclaimableBytes}
 }
 
+// ListUnchecked returns the manifest digests of the releases that may prove complete once they are opened or hashed. It never waits for the disk.
+func (s *Store) ListUnchecked() (manifestDigests []manifest.Digest) {
+	for _, state := range s.listReleaseStates() {
+		if state.isUnchecked {
+			manifestDigests = append(manifestDigests, state.manifestDigest)
+		}
+	}
+	return manifestDigests
+}
+
 // listReleaseStates describes every release by its ID, open or not.
 func (s *Store) listReleaseStates() map[manifest.Digest]closedState {
 	s.mutex.Lock()
 	states := maps.Clone(s.closed)
 	s.mutex.Unlock()
 	for _, r := range s.listOpenReleases() {
-		states[r.id] = closedState{manifestDigest: r.getManifestDigest(), isComplete: r.isComplete()}
+		states[r.id] = closedState{manifestDigest: r.getManifestDigest(), isUnchecked: !r.isLoaded.Load(), isComplete: r.isComplete()}
 	}
 	return states
 }
@@ -60,7 +70,7 @@ func (s *Store) loadInventory() error {
 	for _, digest := range digests {
 		if l, err := s.loadLayout(digest); err == nil && l.draft == nil {
 			indexed, _ := s.loadIndex(l) // Without an index, a release counts once it has been opened or hashed.
-			s.closed[digest] = closedState{manifestDigest: l.manifestDigest, isComplete: indexed.All()}
+			s.closed[digest] = closedState{manifestDigest: l.manifestDigest, isComplete: indexed.All(), isUnchecked: !indexed.All()}
 			s.createSpareSymlinks(digest)
 		}
 	}

@@ -71,6 +71,8 @@ func (s *Store) isActivatedLocked(id manifest.Digest) bool {
 type closedState struct {
 	manifestDigest manifest.Digest // zero for a draft
 	isComplete     bool
+	// isUnchecked is set until the files of a release that was stored without a full index are checked.
+	isUnchecked bool
 	// isIndexExact is set if the files contain no piece that the index lacks.
 	isIndexExact bool
 	// openCount changes whenever the release is opened, which outdates its snapshots.

@@ -47,6 +47,7 @@ func newReconciler(n *node) *reconciler {
 		}
 		return n.store.ListStoredPieces(manifestDigest)
 	}
+	config.ListUnchecked = n.store.ListUnchecked
 	replicas := replica.NewSet(config)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)

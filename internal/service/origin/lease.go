@@ -21,6 +21,8 @@ const (
 	minShortageDuration = time.Minute
 	// maxPinCount servers keep a release that no origin has, even if another needs its space.
 	maxPinCount = 2
+	// unpinTimeout limits how long endPins delays a shutdown.
+	unpinTimeout = surveyTimeout
 )
 
 // shortageTable remembers the refills that did not fit. It is safe for concurrent use, and the zero value is empty.
@@ -118,27 +120,56 @@ func (o *Origin) renewPins(ctx context.Context, missingDigests []manifest.Digest
 	if missingDigests = slices.DeleteFunc(slices.Clone(missingDigests), o.isEvictedWithConsent); len(missingDigests) > 0 {
 		pins, blockingDigests = selectPins(missingDigests, o.surveyAllPeers(ctx), previous)
 	}
+	if ctx.Err() != nil {
+		return previous
+	}
 	o.blockingDigests.Store(&blockingDigests)
 	if len(pins) > 0 && len(previous) == 0 {
 		defer o.config.Logger.Info("servers keep rollback releases until their refill", "server_count", len(pins))
 	}
+	if granted := o.requestPins(ctx, pins, previous); ctx.Err() == nil {
+		return granted
+	}
+	return pins
+}
+
+// requestPins replaces every pin of this origin, also one of an earlier process, with pins. It returns those that are in effect.
+func (o *Origin) requestPins(ctx context.Context, pins, previous pinTable) pinTable {
+	requesterID := manifest.ComputeDigest([]byte("refill pins of " + o.config.NodeName)).GetContentID()
 	var mutex sync.Mutex
 	granted := pinTable{}
-	o.callPeers(ctx, false, func(ctx context.Context, server topology.Member) {
-		digests := pins[server.Address]
-		if digests == nil && previous[server.Address] == nil {
-			return
-		}
-		if replica.RequestPin(ctx, o.config.Dialer, server.Address, o.requesterID+1, digests) != nil {
-			digests = previous[server.Address] // The next round repeats the request, or the pin lapses.
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if digests != nil {
-			granted[server.Address] = digests
-		}
-	})
+	for _, isUnpinning := range []bool{false, true} { // The new pins precede the end of the old ones.
+		o.callPeers(ctx, false, func(ctx context.Context, server topology.Member) {
+			digests := pins[server.Address]
+			if _, isUnpinned := o.unpinnedAddresses.Load(server.Address); isUnpinning != (len(digests) == 0) || isUnpinning && isUnpinned {
+				return
+			}
+			o.unpinnedAddresses.Delete(server.Address)
+			if replica.RequestPin(ctx, o.config.Dialer, server.Address, requesterID, digests) != nil {
+				digests = previous[server.Address] // The next round repeats the request, or the pin lapses.
+			} else if isUnpinning {
+				o.unpinnedAddresses.Store(server.Address, true)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if len(digests) > 0 {
+				granted[server.Address] = digests
+			}
+		})
+	}
 	return granted
+}
+
+// endPins follows the end of ctx, since a stopped origin cannot move pins. It leaves those of
+// blockingDigests, because their servers would evict the last copies before a restart resumes the refill.
+func (o *Origin) endPins(ctx context.Context, pins pinTable) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
+	defer cancel()
+	blockingDigests, remaining := *o.blockingDigests.Load(), pinTable{}
+	for address, digests := range pins {
+		remaining[address] = slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return !slices.Contains(blockingDigests, digest) })
+	}
+	o.requestPins(ctx, remaining, nil)
 }
 
 // hasNewlyBlockedServer reports whether a server of pins lacks space, and has a pinned release that is not among blockingDigests.
@@ -190,5 +221,8 @@ func (o *Origin) runLeases(ctx context.Context) {
 		waitCtx, cancel := context.WithTimeout(ctx, minSurveyDelay)
 		o.deletions.Wait(waitCtx)
 		cancel()
+	}
+	if len(pins) > 0 {
+		o.endPins(ctx, pins)
 	}
 }

@@ -46,6 +46,7 @@ type Config struct {
 	// Config has no Engine yet.
 	replica.Config
 
+	NodeName      string
 	DataDirectory string
 	// Store holds the lock of DataDirectory, and any release trees that are to be migrated.
 	Store               *storage.Store
@@ -75,8 +76,10 @@ type Origin struct {
 	pinnedOriginAddresses sync.Map
 	// blockingDigests are those of the pinned releases whose space a server needs.
 	blockingDigests atomic.Pointer[[]manifest.Digest]
-	requesterID     uint64                // of the origin's leases
-	backlog         atomic.Pointer[error] // the result of CheckBacklog
+	// unpinnedAddresses has the servers that have confirmed that they have no pin of this origin. Any other may have one of an earlier process.
+	unpinnedAddresses sync.Map
+	requesterID       uint64                // of the origin's leases
+	backlog           atomic.Pointer[error] // the result of CheckBacklog
 
 	opened     chan struct{}          // closed once the engine has its store
 	openReason atomic.Pointer[string] // why opened is not closed
@@ -118,6 +121,7 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 			o.consentedDigests.Store(deletion.ID, true)
 		}
 		o.deletedDigests.Store(deletion.ID, true)
+		o.replicas.MarkDeleted(deletion.ID)
 		pinRequests.Go(func() { o.endOriginPin(ctx, deletion.ID) })
 		if o.deletions.Notify(); o.config.StoreOptions.OnDeletion != nil {
 			o.config.StoreOptions.OnDeletion(deletion)

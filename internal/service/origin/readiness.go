@@ -69,11 +69,16 @@ func (o *Origin) findBacklog(ctx context.Context) (awaitedDigest manifest.Digest
 		index := slices.IndexFunc(holdings, func(holding peerHolding) bool {
 			return holding.IsComplete && holding.ManifestDigest == release.ManifestDigest
 		})
+		uncheckedIndex := slices.IndexFunc(holdings, func(holding peerHolding) bool {
+			return holding.IsUnchecked && holding.ManifestDigest == release.ManifestDigest
+		})
 		switch description := fmt.Sprintf("release %q of channel %q is missing", release.Name, release.Channel); {
 		case index < 0 && len(failures) > 0:
 			return release.ManifestDigest, fmt.Errorf("%s, and another origin may hold it: %w; start that origin, or run remove-node", description, failures[0])
 		case index < 0 && startingIndex >= 0:
 			return release.ManifestDigest, fmt.Errorf("%s, and a server may hold it: %w", description, serverFailures[startingIndex])
+		case index < 0 && uncheckedIndex >= 0:
+			return release.ManifestDigest, fmt.Errorf("%s, and node %q has yet to check its copy", description, holdings[uncheckedIndex].peer.Name)
 		case index < 0, o.isComplete(release.ManifestDigest):
 		case plan.GetStatus(release.GetID()).Pieces == nil && o.lacksSpace(ctx, holdings[index]):
 		case !o.allowsRefillOf(plan.State, &release.Release):

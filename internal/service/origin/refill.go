@@ -33,6 +33,8 @@ type refill struct {
 	encodedManifest []byte
 	// remainingCount releases that peers hold have yet to be tried, with this one.
 	remainingCount int
+	// prioritizedDigests are the blockingDigests by which the releases were ordered.
+	prioritizedDigests []manifest.Digest
 }
 
 func (r *refill) describeProgress() string {
@@ -53,7 +55,9 @@ func (o *Origin) runRefills(ctx context.Context) {
 			surveyedDigests = nil
 			continue
 		}
-		var missingDigests []manifest.Digest
+		blockingDigests := *o.blockingDigests.Load()
+		missing = orderRefills(missing, blockingDigests)
+		missingDigests := slices.Clone(blockingDigests) // A change of those also ends the delay.
 		for index := range missing {
 			missingDigests = append(missingDigests, missing[index].ManifestDigest)
 		}
@@ -62,9 +66,28 @@ func (o *Origin) runRefills(ctx context.Context) {
 		} else if time.Since(surveyTime) < delay {
 			continue
 		}
-		o.refillReleases(ctx, missing)
+		o.refillReleases(ctx, missing, blockingDigests)
 		surveyTime, surveyedDigests, delay = time.Now(), missingDigests, min(2*delay, maxSurveyDelay)
 	}
+}
+
+// orderRefills returns missing with the releases of blockingDigests first.
+func orderRefills(missing []replica.Holding, blockingDigests []manifest.Digest) []replica.Holding {
+	var blocking, others []replica.Holding
+	for _, release := range missing {
+		if slices.Contains(blockingDigests, release.ManifestDigest) {
+			blocking = append(blocking, release)
+		} else {
+			others = append(others, release)
+		}
+	}
+	return append(blocking, others...)
+}
+
+// isPreempted reports whether r must yield to one of blockingDigests. It yields to none that has had its turn, and may not fit.
+func (r *refill) isPreempted(blockingDigests []manifest.Digest) bool {
+	return !slices.Contains(blockingDigests, r.ManifestDigest) &&
+		slices.ContainsFunc(blockingDigests, func(digest manifest.Digest) bool { return !slices.Contains(r.prioritizedDigests, digest) })
 }
 
 // allowsRefill reports false during a pause, and during a publication, which may need the space and the link.
@@ -79,7 +102,7 @@ func (o *Origin) allowsRefillOf(state record.State, release *record.Release) boo
 		return true
 	}
 	_, wasDeleted := o.deletedDigests.Load(release.ManifestDigest)
-	return !wasDeleted && o.plan.Load().WasComplete(release) && o.engine.FindRelease(release.ManifestDigest) != nil
+	return !wasDeleted && o.plan.Load().WasComplete(release)
 }
 
 // listMissingReleases returns the incomplete retained contents that no channel names, newest first.
@@ -103,7 +126,7 @@ func (o *Origin) isComplete(manifestDigest manifest.Digest) bool {
 }
 
 // refillReleases learns of older releases from the other origins, and downloads those of missing that a peer holds.
-func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding) {
+func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding, prioritizedDigests []manifest.Digest) {
 	holdings := o.surveyPeers(ctx, true)
 	o.adoptHoldings(holdings)
 	if len(missing) == 0 {
@@ -121,7 +144,10 @@ func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding) 
 		if ctx.Err() != nil || !o.allowsRefillOf(o.plan.Load().State, &release.Release) {
 			return
 		}
-		started := &refill{Holding: release, remainingCount: len(missing) - index}
+		started := &refill{Holding: release, remainingCount: len(missing) - index, prioritizedDigests: prioritizedDigests}
+		if started.isPreempted(*o.blockingDigests.Load()) {
+			return
+		}
 		if err := o.refillRelease(ctx, started, holderAddresses[release.GetID()][0]); err != nil {
 			o.config.Logger.Debug("rollback release is not refilled", "release", release.Name, "channel", release.Channel, "error", err)
 		}
@@ -175,6 +201,9 @@ func (o *Origin) refillRelease(ctx context.Context, started *refill, address str
 		isRetained := func(retained replica.Holding) bool { return retained.GetID() == started.GetID() }
 		if !o.allowsRefillOf(plan.State, &started.Release) || !slices.ContainsFunc(plan.ListRetained(), isRetained) {
 			return errors.New("a command has ended the download")
+		}
+		if started.isPreempted(*o.blockingDigests.Load()) {
+			return errors.New("a server waits for the refill of another release")
 		}
 		if plan.GetStatus(started.GetID()).IsStalled() {
 			return errors.New("the download has stalled")

@@ -39,6 +39,8 @@ type Holding struct {
 	RecordPosition record.Position
 	// IsEvictedWithConsent is the result of Config.IsEvictedWithConsent.
 	IsEvictedWithConsent bool
+	// IsUnchecked is set if Config.ListUnchecked has the release.
+	IsUnchecked bool
 	// NodeLacksSpace is set while the download of a committed release waits for disk space on the node.
 	NodeLacksSpace bool
 
@@ -66,7 +68,7 @@ func decodeHoldings(response *replicapb.HoldingsResponse) (holdings []Holding) {
 			holdings = append(holdings, Holding{
 				Release: *release, Channel: encoded.GetChannel(), IsComplete: encoded.GetIsComplete(), IsLasting: encoded.GetIsLasting(),
 				RecordPosition: record.DecodePosition(response.GetRecordPosition()), isOnlyStaged: encoded.GetIsOnlyStaged(), IsEvictedWithConsent: encoded.GetIsEvictedWithConsent(),
-				NodeLacksSpace: response.GetLacksSpace(),
+				NodeLacksSpace: response.GetLacksSpace(), IsUnchecked: encoded.GetIsUnchecked(),
 			})
 		}
 	}
@@ -106,7 +108,7 @@ func (s *Set) RegisterHoldings(routes *http.ServeMux, listComplete func() []mani
 			return nil, ErrStarting
 		}
 		s.serveRequestedRelease(plan, request.GetManifestDigest())
-		return plan.describeHoldings(request, listComplete()), nil
+		return plan.describeHoldings(request, listComplete), nil
 	}
 	routes.Handle("POST "+holdingsPath, transport.NewHandler(maxHoldingsRequestSize, serve))
 	routes.Handle("POST "+leasePath, transport.NewHandler(maxLeaseRequestSize, s.handleLeaseRequest))
@@ -137,9 +139,13 @@ func (p *Plan) listKept(manifestDigest []byte) (releases []*record.Release) {
 	return releases
 }
 
-func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, completeDigests []manifest.Digest) *replicapb.HoldingsResponse {
+func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, listComplete func() []manifest.Digest) *replicapb.HoldingsResponse {
 	response, isComplete := &replicapb.HoldingsResponse{RecordPosition: record.EncodePosition(p.State.Position), LacksSpace: p.lacksSpace()}, map[manifest.Digest]bool{}
-	for _, digest := range completeDigests {
+	var uncheckedDigests []manifest.Digest
+	if p.config.ListUnchecked != nil {
+		uncheckedDigests = p.config.ListUnchecked() // Read first, so that a check that ends meanwhile is in one of the lists.
+	}
+	for _, digest := range listComplete() {
 		isComplete[digest] = true
 	}
 	hasDigest := len(request.GetManifestDigest()) > 0
@@ -149,7 +155,7 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, completeDige
 		}
 		response.Holdings = append(response.Holdings, &replicapb.Holding{
 			Channel: holding.Channel, Release: record.EncodeRelease(&holding.Release), IsOnlyStaged: holding.isOnlyStaged,
-			IsComplete: isComplete[holding.ManifestDigest], IsLasting: holding.IsLasting,
+			IsComplete: isComplete[holding.ManifestDigest], IsLasting: holding.IsLasting, IsUnchecked: slices.Contains(uncheckedDigests, holding.ManifestDigest),
 			IsEvictedWithConsent: p.config.IsEvictedWithConsent != nil && p.config.IsEvictedWithConsent(holding.ManifestDigest),
 		})
 	}
@@ -177,13 +183,28 @@ func (p *Plan) lacksSpace() bool {
 	return false
 }
 
-// WasComplete reports whether the node has had every piece of release since the command that last selected it.
+// WasComplete reports whether the node has had every piece of release since the command that last selected it, and since MarkDeleted.
 func (p *Plan) WasComplete(release *record.Release) bool {
 	if p.index == nil {
 		return false
 	}
 	entry := p.index.findSelection(release)
 	return entry != nil && entry.wasComplete
+}
+
+// MarkDeleted clears Plan.WasComplete for the releases with manifestDigest, also for later processes. It never blocks.
+func (s *Set) MarkDeleted(manifestDigest manifest.Digest) {
+	s.deletedDigests.Store(manifestDigest, true)
+	s.Wake()
+}
+
+// markDeleted returns the list without wasComplete for the releases with manifestDigest.
+func (l releaseList) markDeleted(manifestDigest manifest.Digest) releaseList {
+	l = slices.Clone(l)
+	for index := range l {
+		l[index].wasComplete = l[index].wasComplete && l[index].ManifestDigest != manifestDigest
+	}
+	return l
 }
 
 // ListRetained returns the committed releases with Channel.RetainedIDs, newest first, without Holding.IsComplete.

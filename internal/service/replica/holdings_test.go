@@ -247,3 +247,11 @@ func TestDiscardedRollbackLeavesTheRanksOfTheSelectedHistory(t *testing.T) {
 		require.Equal(t, expected, listNames(list.listNewest("a", 3)), "rollback to %s", target)
 	}
 }
+
+func TestDeletedReleaseNoLongerCountsAsOnceComplete(t *testing.T) {
+	list := releaseList{{wasComplete: true}, {wasComplete: true}}
+	list[0].ManifestDigest, list[1].ManifestDigest = computeID("deleted"), computeID("stored")
+	list = list.markDeleted(computeID("deleted"))
+	require.False(t, list[0].wasComplete)
+	require.True(t, list[1].wasComplete)
+}

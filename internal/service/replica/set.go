@@ -70,6 +70,8 @@ type Config struct {
 	ForwardReread func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
 	// IsEvictedWithConsent, which may be nil, reports whether --allow-eviction has deleted the release with manifestDigest.
 	IsEvictedWithConsent func(manifestDigest manifest.Digest) bool
+	// ListUnchecked, which may be nil, returns the manifest digests of the stored releases that the node has yet to open or hash.
+	ListUnchecked func() []manifest.Digest
 	// ListStoredPieces returns, by piece index, what the node has of the release with manifestDigest; nil without its manifest.
 	ListStoredPieces func(manifestDigest manifest.Digest) []bool
 }
@@ -84,7 +86,9 @@ type Set struct {
 	plan         atomic.Pointer[Plan] // the last result of Apply
 	// offeredHoldings is the argument of AdoptHoldings, until Run has taken it.
 	offeredHoldings atomic.Pointer[[]Holding]
-	leases          leaseTable
+	// deletedDigests has the arguments of MarkDeleted, until Run has taken them.
+	deletedDigests sync.Map
+	leases         leaseTable
 	// applyMutex keeps a lease from being granted for a release that Apply is displacing, and guards the next two fields.
 	applyMutex   sync.Mutex
 	requestedIDs []manifest.Digest // see decisionInputs
@@ -173,6 +177,10 @@ func (s *Set) loadState() {
 			s.addToList(state)
 		}
 		s.storeList(s.list.Load().list.addHoldings(*offered, state).markDiscarded(state.Names.IndexDiscardMarkers()))
+	}
+	for digest := range s.deletedDigests.Range {
+		s.deletedDigests.Delete(digest)
+		s.storeList(s.list.Load().list.markDeleted(digest.(manifest.Digest)))
 	}
 	previous := s.state.Position
 	if s.state = s.resolveVariants(s.config.Ledger.GetLiveState()); s.state.Position == previous {

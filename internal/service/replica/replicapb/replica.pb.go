@@ -317,8 +317,10 @@ type Holding struct {
 	IsLasting bool `protobuf:"varint,5,opt,name=is_lasting,json=isLasting,proto3" json:"is_lasting,omitempty"`
 	// This origin has evicted the release under --allow-eviction, so the others may too.
 	IsEvictedWithConsent bool `protobuf:"varint,6,opt,name=is_evicted_with_consent,json=isEvictedWithConsent,proto3" json:"is_evicted_with_consent,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node has yet to open or hash its files, so is_complete may become set without a download.
+	IsUnchecked   bool `protobuf:"varint,7,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
@@ -389,6 +391,13 @@ func (x *Holding) GetIsLasting() bool {
 func (x *Holding) GetIsEvictedWithConsent() bool {
 	if x != nil {
 		return x.IsEvictedWithConsent
+	}
+	return false
+}
+
+func (x *Holding) GetIsUnchecked() bool {
+	if x != nil {
+		return x.IsUnchecked
 	}
 	return false
 }
@@ -750,7 +759,7 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bmanifest\x18\x03 \x01(\fR\bmanifest\x12\x1f\n" +
 	"\vlacks_space\x18\n" +
 	" \x01(\bR\n" +
-	"lacksSpace\"\xf8\x01\n" +
+	"lacksSpace\"\x9b\x02\n" +
 	"\aHolding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12$\n" +
@@ -759,7 +768,8 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
 	"is_lasting\x18\x05 \x01(\bR\tisLasting\x125\n" +
-	"\x17is_evicted_with_consent\x18\x06 \x01(\bR\x14isEvictedWithConsent\"\x8e\x01\n" +
+	"\x17is_evicted_with_consent\x18\x06 \x01(\bR\x14isEvictedWithConsent\x12!\n" +
+	"\fis_unchecked\x18\a \x01(\bR\visUnchecked\"\x8e\x01\n" +
 	"\x0eRetentionLease\x12!\n" +
 	"\frequester_id\x18\x01 \x01(\x06R\vrequesterId\x12)\n" +
 	"\x10manifest_digests\x18\x02 \x03(\fR\x0fmanifestDigests\x12\x1a\n" +
