@@ -120,11 +120,12 @@ func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {
 	waitForLossOfFirstRelease(t, fleet, 2)
 	disk.flipBit(model[len(model)-32:])
 	disk.evictFiles("releases/*/model.bin")
-	result := fleet.Run("rollback", "v1")
+	result := fleet.Run("rollback", "v1", "--json")
 	require.NotZero(t, result.ExitCode)
 	isCommitted := fleet.GetStatus().TargetRelease == "v1"
 	if isCommitted {
-		require.Contains(t, result.Stderr, "its last holder was lost")
+		require.Contains(t, result.Stdout+result.Stderr, "its last holder was lost")
+		require.Contains(t, result.Stdout, `"unknown"`)
 	}
 	knownissue.ExpectFailure(t, "the rollback commits a release without an intact copy", isCommitted)
 }

@@ -74,7 +74,7 @@ func (p *publishedPart) newCopyRereads(ctx context.Context) *copyRereads {
 			if holder.IsOrigin && p.publisher.isNameKnown() && holder.Name == getUploadOriginName() {
 				return true, nil // The upload has made it read every piece.
 			}
-			return requestReread(ctx, dialer, holder, origin, replica.Reread{ManifestDigest: release.ManifestDigest})
+			return requestReread(holder, []*fleetstatus.NodeStatus{origin}, newRereadSender(ctx, dialer, replica.Reread{ManifestDigest: release.ManifestDigest}))
 		},
 	}
 }

@@ -74,7 +74,7 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
-		if later := findLaterRelease(head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position); later != nil && later.Name != name {
+		if later := findLaterRelease(channel, head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position); later != nil && later.Name != name {
 			return fmt.Errorf("%w: a later command selected release %q during the reread of release %q; repeat the rollback if it is still needed, "+
 				"with --skip-rehash to omit the reread", ErrUnchanged, later.Name, name)
 		}
@@ -83,18 +83,31 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 }
 
 // findLaterRelease returns the release of current to which a rollback yields, or nil: one that servers may run, and whose
-// command began after the record at startPosition.
-func findLaterRelease(current record.Channel, startPosition record.Position) *record.Release {
+// command began after the record at startPosition. initial is the channel in that record.
+func findLaterRelease(initial, current record.Channel, startPosition record.Position) *record.Release {
 	releases := []*record.Release{current.Active}
 	if len(current.Canaries) > 0 {
 		releases = append(releases, current.Staged)
 	}
+	for index := range current.EarlierCanaries {
+		releases = append(releases, &current.EarlierCanaries[index].Release)
+	}
 	for _, release := range releases {
-		if release != nil && release.SelectedPosition.Compare(startPosition) > 0 {
+		if release != nil && release.SelectedPosition.Compare(startPosition) > 0 && !isSelectedByPublication(initial, release) {
 			return release
 		}
 	}
 	return nil
+}
+
+// isSelectedByPublication reports whether the last command to have selected release, which may be nil, is a
+// publication that channel lists, or a repetition that is known to have its files and so keeps its rank.
+func isSelectedByPublication(channel record.Channel, release *record.Release) bool {
+	return release != nil && slices.ContainsFunc(channel.Publications, func(publication record.Publication) bool {
+		hasEqualFiles, _ := compareFiles(publication.Upload, *release)
+		isCommittedByCommand := release.SelectedPosition.Compare(release.Position) < 0 // Otherwise the command has activated a staged release.
+		return publication.Position == release.SelectedPosition || publication.ReleaseName == release.Name && hasEqualFiles && isCommittedByCommand
+	})
 }
 
 // findIntactCopy asks the reachable holders to reread, origins first, until one is intact. It adds those that it asks to lease.
@@ -112,18 +125,20 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *
 			servers = append(servers, holder)
 		}
 	}
-	var forwarder *fleetstatus.NodeStatus
-	if index := slices.IndexFunc(wait.snapshot.Nodes, func(node fleetstatus.NodeStatus) bool { return node.IsOrigin && node.IsReachable }); index >= 0 {
-		forwarder = &wait.snapshot.Nodes[index]
+	var forwarders []*fleetstatus.NodeStatus
+	for index := range wait.snapshot.Nodes {
+		if node := &wait.snapshot.Nodes[index]; node.IsOrigin && node.IsReachable {
+			forwarders = append(forwarders, node)
+		}
 	}
 	holders := slices.Concat(origins, servers)
 	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
 	damagedCount := countDamagedCopies(ctx, holders, func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
 		lease.addAddresses(holder.Address)
-		// A direct request that is dropped uses up the probe timeout before the forwarded one starts.
-		ctx, cancel := context.WithTimeout(ctx, replica.RereadProbeTimeout+estimateRereadDuration(wait.release.SizeBytes))
+		// Each request that is dropped uses up the probe timeout before the next one starts.
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(max(1, len(forwarders)))*replica.RereadProbeTimeout+estimateRereadDuration(wait.release.SizeBytes))
 		defer cancel()
-		return requestReread(ctx, o.dialer, holder, forwarder, reread)
+		return requestReread(holder, forwarders, newRereadSender(ctx, o.dialer, reread))
 	})
 	if damagedCount > 0 && damagedCount == len(holders) && wait.findPartialHolders(ctx, o.dialer) == nil {
 		var names []string
@@ -154,12 +169,23 @@ func countDamagedCopies(ctx context.Context, holders []*fleetstatus.NodeStatus, 
 	return int(damagedCount.Load())
 }
 
-// requestReread returns once holder has read its copy. origin, which may be nil, can forward the request.
-func requestReread(ctx context.Context, dialer *transport.Dialer, holder, origin *fleetstatus.NodeStatus, reread replica.Reread) (isIntact bool, err error) {
-	isIntact, err = replica.RequestReread(ctx, dialer, holder.Address, "", reread)
-	if err == nil || origin == nil || origin == holder {
-		return isIntact, err
+// rereadSender sends a request to address. Unless forwardedNodeName is empty, that origin passes it on.
+type rereadSender func(address, forwardedNodeName string) (isIntact bool, err error)
+
+func newRereadSender(ctx context.Context, dialer *transport.Dialer, reread replica.Reread) rereadSender {
+	return func(address, forwardedNodeName string) (bool, error) {
+		return replica.RequestReread(ctx, dialer, address, forwardedNodeName, reread)
 	}
-	// A firewall may admit the operator only to trackers and origins.
-	return replica.RequestReread(ctx, dialer, origin.Address, holder.Name, reread)
+}
+
+// requestReread returns once holder has read its copy. Each of origins that is not nil can forward the request.
+func requestReread(holder *fleetstatus.NodeStatus, origins []*fleetstatus.NodeStatus, send rereadSender) (isIntact bool, err error) {
+	isIntact, err = send(holder.Address, "")
+	// A firewall may admit the operator only to trackers and some origins.
+	for _, origin := range origins {
+		if err != nil && origin != nil && origin != holder {
+			isIntact, err = send(origin.Address, holder.Name)
+		}
+	}
+	return isIntact, err
 }

@@ -41,15 +41,15 @@ func TestRollbackYieldsOnlyToALaterActivation(t *testing.T) {
 		earlier := model.startPublication("v3", isStaged)
 		initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
 		require.NoError(t, model.applyChange(earlier.commitRelease))
-		require.Nil(t, findLaterRelease(model.getChannel(), startPosition))
+		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
 		isNeeded, err := checkPreviousTarget(initial, model.getChannel(), "v1")
 		require.NoError(t, err)
 		require.True(t, isNeeded)
 
 		model.publishRelease(t, "checkpoint", true)
-		require.Nil(t, findLaterRelease(model.getChannel(), startPosition))
+		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
 		model.publishRelease(t, "fix", false)
-		require.Equal(t, "fix", findLaterRelease(model.getChannel(), startPosition).Name)
+		require.Equal(t, "fix", findLaterRelease(initial, model.getChannel(), startPosition).Name)
 	}
 }
 
@@ -60,6 +60,10 @@ func TestRollbackYieldsToALaterCommandUnderTheNameOfAnEarlierPublication(t *test
 			model.publishRelease(t, "v1", false)
 			model.publishRelease(t, "v2", false)
 			earlier := model.startPublication("v3", true)
+			if command == "publish" {
+				earlier.release.SizeBytes++ // The later command has other files.
+			}
+			require.NoError(t, model.applyChange(earlier.announceUpload))
 			initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
 			if command == "publish" {
 				model.publishRelease(t, "v3", false)
@@ -68,9 +72,58 @@ func TestRollbackYieldsToALaterCommandUnderTheNameOfAnEarlierPublication(t *test
 				require.NoError(t, model.applyChange(func(channel *channelEdit) error { return channel.activateStaged("v3", nil, false) }))
 			}
 
-			require.True(t, isNamed(findLaterRelease(model.getChannel(), startPosition), "v3"))
+			require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition), "v3"))
 			_, err := checkPreviousTarget(initial, model.getChannel(), "v1")
 			require.ErrorIs(t, err, ErrSuperseded)
 		})
 	}
+}
+
+func TestRollbackSupersedesTheRepetitionOfAnEarlierPublication(t *testing.T) {
+	var model fleetModel
+	model.publishRelease(t, "v1", false)
+	model.publishRelease(t, "v2", false)
+	model.announceRelease(t, "v3")
+	initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
+	model.publishRelease(t, "v3", false)
+
+	require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+	isNeeded, err := checkPreviousTarget(initial, model.getChannel(), "v1")
+	require.NoError(t, err)
+	require.True(t, isNeeded)
+}
+
+func TestRollbackYieldsToLaterCanariesOfAReplacedStagedRelease(t *testing.T) {
+	var model fleetModel
+	model.publishRelease(t, "v1", false)
+	model.publishRelease(t, "v2", false)
+	model.publishRelease(t, "v3", true)
+	earlier := model.startPublication("v4", true)
+	initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
+	require.NoError(t, model.applyChange(func(channel *channelEdit) error {
+		return channel.activateStaged("v3", []record.Selector{{Site: "ams"}}, false)
+	}))
+	require.NoError(t, model.applyChange(earlier.commitRelease))
+
+	require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition), "v3"))
+	_, err := checkPreviousTarget(initial, model.getChannel(), "v1")
+	require.ErrorIs(t, err, ErrSuperseded)
+}
+
+func TestRereadIsForwardedThroughAnyOrigin(t *testing.T) {
+	nodes := make([]*fleetstatus.NodeStatus, 4)
+	for index, name := range []string{"holder", "origin-1", "origin-2", "origin-3"} {
+		nodes[index] = &fleetstatus.NodeStatus{}
+		nodes[index].Name, nodes[index].Address = name, name
+	}
+	var requests []string
+	isIntact, err := requestReread(nodes[0], nodes[1:], func(address, forwardedNodeName string) (bool, error) {
+		if requests = append(requests, address+">"+forwardedNodeName); address != "origin-2" {
+			return false, syscall.ECONNREFUSED
+		}
+		return true, nil
+	})
+	require.NoError(t, err)
+	require.True(t, isIntact)
+	require.Equal(t, []string{"holder>", "origin-1>holder", "origin-2>holder"}, requests)
 }

@@ -60,7 +60,7 @@ func checkPreviousTarget(observed, current record.Channel, targetName string) (i
 	case fleetstatus.IsRolledBack(current) && current.Active.Name == targetName:
 		return false, nil
 	case isSelectedByPublication(observed, current.Active) && !current.Active.IsRollback && current.Active.Name != targetName && len(current.Canaries) == 0,
-		isSelectedByPublication(observed, current.Staged) && reflect.DeepEqual(observed.Active, current.Active) && len(current.Canaries) == 0:
+		isSelectedByPublication(observed, current.Staged) && reflect.DeepEqual(observed.Active, current.Active) && len(current.Canaries) == 0 && !hasLaterCanaries(observed, current):
 		return true, nil // The rollback supersedes a publication that began before it.
 	case !reflect.DeepEqual(observed.Active, current.Active), !reflect.DeepEqual(observed.Staged, current.Staged), len(observed.Canaries) != len(current.Canaries):
 		return false, fmt.Errorf("the rollback to release %q was %w by %s, and has changed nothing", targetName, ErrSuperseded, describeTarget(current))
@@ -69,7 +69,11 @@ func checkPreviousTarget(observed, current record.Channel, targetName string) (i
 	}
 }
 
-// isSelectedByPublication reports whether a publication that channel lists is the last command to have selected release, which may be nil.
-func isSelectedByPublication(channel record.Channel, release *record.Release) bool {
-	return release != nil && slices.ContainsFunc(channel.Publications, func(publication record.Publication) bool { return publication.Position == release.SelectedPosition })
+// hasLaterCanaries reports whether a release that current has replaced as the staged one got canaries after observed.
+func hasLaterCanaries(observed, current record.Channel) bool {
+	return slices.ContainsFunc(current.EarlierCanaries, func(canary record.EarlierCanary) bool {
+		position := canary.Release.SelectedPosition
+		return (observed.Staged == nil || observed.Staged.SelectedPosition != position) &&
+			!slices.ContainsFunc(observed.EarlierCanaries, func(known record.EarlierCanary) bool { return known.Release.SelectedPosition == position })
+	})
 }
