@@ -20,8 +20,8 @@ type originRole struct{ origin *origin.Origin }
 
 func newOriginRole(n *node) originRole {
 	created := origin.New(origin.Config{
-		NodeName: n.config.Self.Name,
-		Config:   n.buildReplicaConfig(), DataDirectory: n.config.DataDirectory, Store: n.store, CheckDiskHang: n.disk.CheckHang,
+		NodeName: n.config.Self.Name, HasUnusableDisk: n.hasUnusableDisk,
+		Config: n.buildReplicaConfig(), DataDirectory: n.config.DataDirectory, Store: n.store, CheckDiskHang: n.disk.CheckHang,
 		StoreOptions:        piecestore.Options{Logger: n.config.Logger, ReserveBytes: n.config.ReserveBytes, MinReservePercent: n.config.MinReservePercent, OnDeletion: n.config.logOriginDeletion},
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
 		Dialer:              n.dialer, ListPeers: func() []topology.Member { return slices.Concat(n.peers.listPeers()) },

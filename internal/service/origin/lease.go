@@ -21,6 +21,8 @@ const (
 	minShortageDuration = time.Minute
 	// maxPinCount servers keep a release that no origin has, even if another needs its space.
 	maxPinCount = 2
+	// minDiskFailureDuration is how long the disk must be unusable before the pins end, since no refill can follow them.
+	minDiskFailureDuration = 30 * time.Second
 	// unpinTimeout limits how long endPins delays a shutdown.
 	unpinTimeout = surveyTimeout
 )
@@ -71,6 +73,19 @@ func (o *Origin) forgetDeletions() {
 			}
 		}
 	}
+}
+
+// diskFailure has the time since which the disk is unusable, or zero.
+type diskFailure struct{ startTime time.Time }
+
+// selectPinnable records the state of the disk at the time now. It returns missingDigests, or nil after minDiskFailureDuration.
+func (f *diskFailure) selectPinnable(missingDigests []manifest.Digest, isUnusable bool, now time.Time) []manifest.Digest {
+	if f.startTime = cmp.Or(f.startTime, now); !isUnusable {
+		f.startTime = time.Time{}
+	} else if now.Sub(f.startTime) >= minDiskFailureDuration {
+		return nil
+	}
+	return missingDigests
 }
 
 // pinTable has the manifest digests that each server is to keep from an eviction, by address.
@@ -196,6 +211,7 @@ func (o *Origin) runLeases(ctx context.Context) {
 	var pins pinTable
 	var requestTime time.Time
 	var delay time.Duration
+	var failure diskFailure
 	for ctx.Err() == nil {
 		o.shortages.forgetShortages(o.isComplete)
 		o.forgetDeletions()
@@ -205,6 +221,7 @@ func (o *Origin) runLeases(ctx context.Context) {
 				missingDigests = append(missingDigests, missing.ManifestDigest)
 			}
 		}
+		pinnableDigests := failure.selectPinnable(missingDigests, o.config.HasUnusableDisk(), time.Now())
 		// The delay starts short, since servers may start after the origin.
 		if hasChanged := !slices.Equal(missingDigests, leasedDigests); hasChanged || len(leasedDigests) > 0 && time.Since(requestTime) >= delay {
 			if delay = min(2*delay, leaseRenewalInterval); hasChanged {
@@ -214,9 +231,9 @@ func (o *Origin) runLeases(ctx context.Context) {
 			o.callPeers(ctx, false, func(ctx context.Context, server topology.Member) {
 				_ = replica.RequestLease(ctx, o.config.Dialer, server.Address, o.requesterID, leasedDigests) // The next round repeats it.
 			})
-			pins = o.renewPins(ctx, leasedDigests, pins)
+			pins = o.renewPins(ctx, pinnableDigests, pins)
 		} else if o.hasNewlyBlockedServer(ctx, pins) {
-			pins = o.renewPins(ctx, leasedDigests, pins)
+			pins = o.renewPins(ctx, pinnableDigests, pins)
 		}
 		waitCtx, cancel := context.WithTimeout(ctx, minSurveyDelay)
 		o.deletions.Wait(waitCtx)

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,18 @@ func TestPinsMoveFromServersThatLackSpace(t *testing.T) {
 	pins, blockingDigests = selectPins(digests, holdings[:2], initial)
 	require.Equal(t, initial, pins)
 	require.Equal(t, digests, blockingDigests)
+}
+
+func TestPinsEndOnlyAfterALastingDiskFailure(t *testing.T) {
+	var failure diskFailure
+	digests, now := []manifest.Digest{{1}}, time.Now()
+	selectAfterDelay := func(isUnusable bool) []manifest.Digest {
+		now = now.Add(minDiskFailureDuration)
+		return failure.selectPinnable(digests, isUnusable, now)
+	}
+	require.Equal(t, digests, selectAfterDelay(true))
+	require.Equal(t, digests, selectAfterDelay(false))
+	require.Equal(t, digests, selectAfterDelay(true), "the disk has recovered in between")
+	require.Empty(t, selectAfterDelay(true))
+	require.Equal(t, digests, selectAfterDelay(false))
 }

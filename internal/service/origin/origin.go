@@ -54,6 +54,8 @@ type Config struct {
 	ScrubBytesPerSecond int64
 	// CheckDiskHang must not block.
 	CheckDiskHang func() error
+	// HasUnusableDisk reports whether the disk is hung or rejects writes. It must not block.
+	HasUnusableDisk func() bool
 	// ListPeers returns a new slice of the other nodes, which Dialer reaches.
 	ListPeers func() []topology.Member
 	Dialer    *transport.Dialer
