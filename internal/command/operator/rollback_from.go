@@ -30,6 +30,11 @@ func (c *channelEdit) checkNewestRelease(fromName, targetName string) (isNeeded 
 	if c.Active != nil && c.Active.Name != targetName && c.next.IsPublishedAfter(c.next.ActionChannel, c.Active.Name, fromName) {
 		return false, fmt.Errorf("release %q is not rolled back: it was %w by the active release %q", fromName, ErrSuperseded, c.Active.Name)
 	}
+	for _, canary := range c.EarlierCanaries {
+		if name := canary.Release.Name; name != targetName && c.next.IsPublishedAfter(c.next.ActionChannel, name, fromName) {
+			return false, fmt.Errorf("release %q is not rolled back: it was %w by %q, which is active on its canaries", fromName, ErrSuperseded, name)
+		}
+	}
 	for _, publication := range c.Publications {
 		if publication.ReleaseName != fromName && c.isLive(publication) {
 			return false, fmt.Errorf("release %q is not rolled back: it is being %w by the publication of %q", fromName, ErrSuperseded, publication.ReleaseName)

@@ -28,6 +28,8 @@ func TestRollbackFromAReleaseWithdrawsNoLaterOne(t *testing.T) {
 		"earlier attempt committed": {current: record.Channel{Active: v1}},
 		"fix published":             {current: record.Channel{Active: v3}, expectedError: ErrSuperseded},
 		"staged again after a fix":  {current: record.Channel{Active: v3, Staged: v2}, expectedError: ErrSuperseded},
+		"staged after a canary":     {current: record.Channel{Active: v1, Staged: v2, EarlierCanaries: []record.EarlierCanary{{Release: *v3}}}, expectedError: ErrSuperseded},
+		"older canary":              {current: record.Channel{Active: v1, Staged: v2, EarlierCanaries: []record.EarlierCanary{{Release: record.Release{Name: "failed"}}}}, isNeeded: true},
 		"staged after a failure":    {current: record.Channel{Active: &record.Release{Name: "failed"}, Staged: v2}, isNeeded: true},
 		"fix staged":                {current: record.Channel{Active: v2, Staged: v3}, expectedError: ErrSuperseded},
 		"fix uploading":             {current: record.Channel{Active: v1, Staged: v2, Publications: []record.Publication{{ReleaseName: "v3"}}}, expectedError: ErrSuperseded},
