@@ -69,14 +69,18 @@ func (d directoryTree) listEntries(ctx context.Context, listing *Listing) error 
 	})
 }
 
+// makePathAbsolute replaces filepath.Abs, which would remove ".." before it resolves the symbolic links of the working directory.
+func makePathAbsolute(filePath string) string {
+	if filepath.IsAbs(filePath) {
+		return filePath
+	}
+	workingDirectory, _ := unix.Getwd() // Without one, the walk fails.
+	return directoryTree(workingDirectory).resolvePath(filePath)
+}
+
 // startWalk sets the Location of listing to d.
 func (d directoryTree) startWalk(listing *Listing, restartTimeout func()) *directoryWalk {
-	absolutePath := string(d)
-	if !filepath.IsAbs(absolutePath) { // filepath.Abs would remove ".." before it resolves the symbolic links of the working directory.
-		workingDirectory, _ := unix.Getwd() // Without one, the walk fails.
-		absolutePath = directoryTree(workingDirectory).resolvePath(absolutePath)
-	}
-	listing.Location, _ = filepath.EvalSymlinks(absolutePath)
+	listing.Location, _ = filepath.EvalSymlinks(makePathAbsolute(string(d)))
 	return &directoryWalk{Listing: listing, root: d, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageTraits{}, isCheckedDirectory: map[string]bool{}}
 }
 
@@ -158,7 +162,7 @@ func (w *directoryWalk) addDirectory(ctx context.Context, relativePath string, a
 	if err != nil {
 		return err
 	}
-	previousCount := w.countEntries()
+	previousCount, previousFileCount := w.countEntries(), len(w.files)
 	for chunk := range slices.Chunk(entries, maxStatCount) {
 		described := make([]directoryEntry, len(chunk))
 		err := parallel.RunJobs(ctx, min(1+len(chunk)/minStatCountPerWorker, minWorkerCount), len(chunk), func(_, index int) error {
@@ -171,6 +175,11 @@ func (w *directoryWalk) addDirectory(ctx context.Context, relativePath string, a
 			err = cmp.Or(ctx.Err(), w.addEntry(ctx, described[index], ancestors, isBelowLink))
 		}
 		if err != nil {
+			return err
+		}
+	}
+	if len(w.files) > previousFileCount {
+		if err := w.checkExcludedMetadata(relativePath, entries); err != nil {
 			return err
 		}
 	}
@@ -250,10 +259,7 @@ func (w *directoryWalk) addSymlink(entry directoryEntry) error {
 	if err != nil {
 		return err
 	}
-	if targetPath, err = filepath.Abs(targetPath); err != nil {
-		return err
-	}
-	return w.checkEnclosingCheckpoints(targetPath)
+	return w.checkEnclosingCheckpoints(filepath.Clean(makePathAbsolute(targetPath)))
 }
 
 // statUncached is os.Stat after a refresh of the mount's attribute cache, which hides the writes of other machines.

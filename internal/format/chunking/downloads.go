@@ -47,6 +47,15 @@ func (w *directoryWalk) checkEnclosingCheckpoints(absolutePath string) error {
 	return nil
 }
 
+// checkExcludedMetadata refuses the directory at relativePath, which has entries, if it is an uncommitted Orbax checkpoint whose metadata is excluded.
+func (w *directoryWalk) checkExcludedMetadata(relativePath string, entries []fs.DirEntry) error {
+	metadataPath := filepath.Join(relativePath, orbaxMetadataName)
+	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == orbaxMetadataName }) || findPattern(w.options.Excludes, metadataPath, false) < 0 {
+		return nil
+	}
+	return w.checkEnclosingCheckpoints(filepath.Join(w.Location, metadataPath))
+}
+
 func isUncommittedCheckpoint(directory string) (bool, error) {
 	metadataPath := filepath.Join(directory, orbaxMetadataName)
 	// A readable source may be below a directory that the user cannot search.

@@ -1,6 +1,7 @@
 package chunking
 
 import (
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -68,6 +69,23 @@ func TestUnfinishedOrbaxCheckpointIsRefused(t *testing.T) {
 			require.ErrorIs(t, scanAndCheck(t, directory+"/"+source), ErrIncomplete, source)
 		}
 		require.NoError(t, scanAndCheck(t, directory+"/100"))
+	}
+}
+
+func TestExcludeAndLinkedWorkingDirectoryHideNoUncommittedOrbaxCheckpoint(t *testing.T) {
+	directory := writeTree(t, map[string]string{"run/1000/params/chunk": "x", "run/1000/_CHECKPOINT_METADATA": `{"commit_timestamp_nsecs": null}`, "run/model/config": "x"})
+	require.NoError(t, os.Symlink("../1000/params", directory+"/run/model/params"))
+	require.NoError(t, os.Symlink("run/model", directory+"/latest"))
+	t.Chdir(directory + "/latest")
+	_, err := ListDirectory(t.Context(), "..", ListOptions{Excludes: []string{"1000/*", "model"}})
+	require.NoError(t, err, "every file of the checkpoint is excluded")
+	for _, expectedError := range []error{ErrIncomplete, nil} {
+		for _, source := range []string{".", directory + "/run/1000"} {
+			if _, err := ListDirectory(t.Context(), source, ListOptions{Excludes: []string{"_*"}}); !errors.Is(err, expectedError) {
+				t.Errorf("source %q: error %v, expected %v", source, err, expectedError)
+			}
+		}
+		require.NoError(t, os.WriteFile(directory+"/run/1000/commit_success.txt", nil, 0o600))
 	}
 }
 
