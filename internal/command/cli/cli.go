@@ -100,7 +100,7 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		restoreCollector()
 		defer process.queueLog(root.logFlags)()
 	}
-	if err != nil && root.hasJSONSetting(args, err) && !followsEvents(args) || err == nil && isJSONRequested(command) {
+	if err != nil && root.hasJSONSetting(args, err) && !root.followsEvents(args, err) || err == nil && isJSONRequested(command) {
 		process.enableJSON()
 	}
 	if err != nil {

@@ -23,9 +23,9 @@ type eventsCommand struct {
 	Since  duration `help:"Start with the events recorded within this time, such as 24h. Default: every retained event." placeholder:"DURATION"`
 }
 
-// followsEvents reports whether args, which the parser may have refused, select a stream of events. That has no result document.
-func followsEvents(args []string) bool {
-	return slices.Contains(args, "events") && slices.Contains(args, "--follow")
+// followsEvents reports whether args, which the parser has refused with parseErr, select a stream of events. That has no result document.
+func (r *rootCommand) followsEvents(args []string, parseErr error) bool {
+	return slices.Contains(args, "events") && r.isFlagEnabled("follow", args, parseErr)
 }
 
 func (c *eventsCommand) Run(ctx context.Context, environment *environment) error {

@@ -13,10 +13,15 @@ import (
 
 // hasJSONSetting is isJSONRequested for args that the parser has refused with parseErr.
 func (r *rootCommand) hasJSONSetting(args []string, parseErr error) bool {
+	return r.isFlagEnabled("json", args, parseErr)
+}
+
+// isFlagEnabled reads the boolean flagName from the refused args, the environment or the configuration file.
+func (r *rootCommand) isFlagEnabled(flagName string, args []string, parseErr error) bool {
 	configPath := os.Getenv(variablePrefix + "_CONFIG")
 	for index, argument := range args {
 		switch name, value, hasValue := strings.Cut(argument, "="); {
-		case name == "--json":
+		case name == "--"+flagName:
 			return !hasValue || isEnabled(value)
 		case name == "--config" && hasValue:
 			configPath = value
@@ -25,19 +30,19 @@ func (r *rootCommand) hasJSONSetting(args []string, parseErr error) bool {
 		}
 	}
 	refusal, hasContext := errors.AsType[*kong.ParseError](parseErr)
-	if value := os.Getenv(variablePrefix + "_JSON"); value != "" || configPath == "" || !hasContext {
+	if value := os.Getenv(variablePrefix + "_" + strings.ToUpper(flagName)); value != "" || configPath == "" || !hasContext {
 		return isEnabled(value)
 	}
 	application := refusal.Context.Model.Node
 	command := cmp.Or(refusal.Context.Selected(), application)
-	if command.Leaf() && !slices.ContainsFunc(refusal.Context.Flags(), func(flag *kong.Flag) bool { return flag.Name == "json" }) {
+	if command.Leaf() && !slices.ContainsFunc(refusal.Context.Flags(), func(flag *kong.Flag) bool { return flag.Name == flagName }) {
 		return false
 	}
 	if r.configFile == nil {
 		_ = r.loadConfig(configPath, application) // parseErr is reported.
 	}
 	for node := command; node != nil; node = node.Parent {
-		if value, isSet := r.configFile.tables[node.Path()]["json"]; isSet {
+		if value, isSet := r.configFile.tables[node.Path()][flagName]; isSet {
 			return isEnabled(fmt.Sprint(value))
 		}
 	}

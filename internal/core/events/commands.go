@@ -77,7 +77,10 @@ func describeCommand(id string, signed, previous *record.Record) *Event {
 // AppendRolloutGap adds a TypeGap to commands, which no log has, if any of them concerns a release, or a rollout of x has no result.
 func (x *Index) AppendRolloutGap(commands []*Event) []*Event {
 	isUnfinished := func(summary rolloutSummary) bool { return summary.start != nil && summary.result == nil }
-	if !slices.ContainsFunc(slices.Collect(maps.Values(x.rollouts)), isUnfinished) && !slices.ContainsFunc(commands, func(command *Event) bool { return command.Release != "" }) {
+	concernsRelease := func(command *Event) bool {
+		return command.Release != "" || command.Action == record.ActionRetryHook || command.Action == record.ActionClearHalt
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(x.rollouts)), isUnfinished) && !slices.ContainsFunc(commands, concernsRelease) {
 		return commands
 	}
 	last := commands[len(commands)-1]

@@ -8,6 +8,7 @@ import (
 
 	"rackswarm/internal/core/events"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestGapFollowsOnlyCommandsWhoseRolloutsNoLogCanHave(t *testing.T) {
@@ -43,4 +44,17 @@ func TestGapFollowsAnyRestoredCommandDuringARollout(t *testing.T) {
 	require.Len(t, index.AppendRolloutGap(commands), 2)
 	index.AddEvent(&events.Event{ID: "result", Type: events.TypeRolloutSucceeded})
 	require.Len(t, index.AppendRolloutGap(commands), 1)
+}
+
+func TestGapFollowsARestoredCommandThatEndsAFailure(t *testing.T) {
+	for _, action := range []record.Action{record.ActionRetryHook, record.ActionClearHalt} {
+		require.Len(t, events.NewIndex().AppendRolloutGap([]*events.Event{{ID: "1", Action: action}}), 2, action)
+	}
+}
+
+func TestGapFollowsARestoreThatLosesNoCommand(t *testing.T) {
+	index := events.NewIndex()
+	index.AddEvent(&events.Event{ID: "start", Type: events.TypeRolloutStarted})
+	r := &recorder{Service: &Service{startedAt: time.Now()}}
+	knownissue.ExpectFailure(t, "only a restored command causes a gap", len(r.selectDueCommands(nil, index)) == 0)
 }
