@@ -45,3 +45,16 @@ func TestZipArchiveInACompressedStreamIsComparedWithItsChecksums(t *testing.T) {
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, "a damaged ZIP member within a compressed tar archive is accepted", !isDamaged)
 }
+
+func TestStoredZipArchiveInAZipArchiveIsComparedWithItsChecksums(t *testing.T) {
+	scanner, _ := createScannedFleet(t)
+	intact := encodeZip(t, zip.Store, "weights.npy", generateRandomBytes(100_000))
+	flipped := bytes.Clone(intact)
+	flipped[len(flipped)-50_000] ^= 1
+	for name, inner := range map[string][]byte{"intact": intact, "flipped": flipped, "truncated": intact[:len(intact)-50_000]} {
+		outer := encodeZip(t, zip.Store, "model.weights.npz", inner)
+		isDamaged, err := scanner.InspectFile(t.Context(), "model.keras", io.NewSectionReader(bytes.NewReader(outer), 0, int64(len(outer))))
+		require.NoError(t, err, name)
+		require.Equal(t, name != "intact", isDamaged, name)
+	}
+}

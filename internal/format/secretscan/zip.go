@@ -67,6 +67,9 @@ func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, ar
 		case member.Method == zip.Store && !isEncrypted:
 			a.countDecodedBytes(signatureSize) // Members may overlap, and so repeat without bound.
 			a.searchFile(where.enterMember(member.Name), content)
+			if len(where) == 1 && (strings.HasSuffix(member.Name, ".npz") || strings.HasSuffix(member.Name, ".zip")) {
+				a.hasDamagedMember = a.hasDamagedMember || isDamagedZip(content)
+			}
 		case member.Method == zip.Deflate && !isEncrypted && len(where) <= maxChecksumDepth && member.CRC32 != 0: // PyTorch can omit the checksum.
 			checksum := crc32.NewIEEE()
 			a.searchStream(where.enterMember(member.Name), io.TeeReader(flate.NewReader(content), checksum))
@@ -75,6 +78,31 @@ func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, ar
 			a.searchZipMember(where.enterMember(member.Name), member.Flags, member.Method, content)
 		}
 	}
+}
+
+// isDamagedZip reports whether file starts as a ZIP archive, but has no directory, or a stored member with a wrong checksum.
+func isDamagedZip(file *io.SectionReader) bool {
+	magic := make([]byte, len(zipMagic))
+	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != zipMagic {
+		return false
+	}
+	archive, _ := zip.NewReader(file, file.Size())
+	if archive == nil {
+		return true
+	}
+	remainingBytes := file.Size() // Members may overlap.
+	for _, member := range archive.File {
+		content, err := member.OpenRaw()
+		if err != nil || member.Method != zip.Store || member.Flags&encryptionFlag != 0 || member.CRC32 == 0 {
+			continue
+		}
+		checksum := crc32.NewIEEE()
+		readBytes, _ := io.Copy(checksum, content) // sourceReader reports a read error.
+		if remainingBytes -= readBytes; remainingBytes < 0 || checksum.Sum32() != member.CRC32 {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *archiveSearch) searchZipMember(where location, flags, method uint16, content io.Reader) {

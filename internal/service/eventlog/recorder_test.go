@@ -58,3 +58,13 @@ func TestGapFollowsARestoreThatLosesNoCommand(t *testing.T) {
 	r := &recorder{Service: &Service{startedAt: time.Now()}}
 	knownissue.ExpectFailure(t, "only a restored command causes a gap", len(r.selectDueCommands(nil, index)) == 0)
 }
+
+func TestRestartWithTwoStoredCommandsWithoutEventsCausesNoGap(t *testing.T) {
+	startedAt, position := time.Now().Add(-time.Minute), record.Position{Generation: 1, Sequence: 5}
+	index := events.NewIndex()
+	index.AddEvent(&events.Event{ID: "start", Type: events.TypeRolloutStarted})
+	r := &recorder{Service: &Service{startedAt: startedAt, startPosition: position}, pendingID: "1", pendingSince: startedAt, termPosition: position}
+	r.view.LeaderSince = startedAt
+	commands := []*events.Event{{ID: "1", Position: record.Position{Generation: 1, Sequence: 4}}, {ID: "2", Position: position}}
+	knownissue.ExpectFailure(t, "a new leader takes two commands without events for a restore", len(r.selectDueCommands(commands, index)) > len(commands))
+}
