@@ -158,3 +158,31 @@ func TestToleratedFailuresHaltNoFallbackOfTheNextPlan(t *testing.T) {
 	w.runFor(time.Minute)
 	require.Equal(t, "v2", late.servedName)
 }
+
+func TestPlanFailsOnTheReplacementsOfItsStep(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 2, 2), newRackPlan()
+	w.makeEphemeral(defaultExpireAfter)
+	plan.MaxFailureCount, plan.BakeDuration = 2, 5*time.Minute
+	w.deployUntilBaking(plan)
+	first, second := w.addServer("r0", 2, nil), w.addServer("r0", 3, nil)
+	w.waitUntil("the replacements", func() bool { return first.servedName == "v2" && second.servedName == "v2" })
+	w.runFor(5 * time.Second)
+	w.servers[0].stopProcess()
+	w.servers[1].stopProcess()
+	w.runFor(5 * time.Second)
+	first.servedName, second.servedName = "", ""
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+}
+
+func TestScaleInBesideAToleratedFailureStallsNoPlan(t *testing.T) {
+	for stepIndex, rack := range []string{"r0", "r1"} {
+		w, plan := newWorld(t, 1, nil, 4, 4), newRackPlan()
+		w.makeEphemeral(defaultExpireAfter)
+		plan.MaxFailureCount, plan.BakeDuration = 2, 30*time.Second
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+		w.waitUntil("the bake", func() bool { return w.findRollout("v2").StepIndex == stepIndex && w.findRollout("v2").IsBaking })
+		w.findServer(rack+"-0").servedName, w.findServer(rack+"-1").servedName = "", ""
+		w.findServer(rack + "-2").stopProcess()
+		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), rack)
+	}
+}

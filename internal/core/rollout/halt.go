@@ -166,6 +166,7 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 		return true
 	}
 	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.
+	// A departed server and its replacement count as one.
 	members := map[string]topology.Member{}
 	for name, entry := range rollout.Entries {
 		if entry.Phase == PhaseObserved && !entry.isFailure() || !p.fleet.IsCordoned(name) {
@@ -182,7 +183,11 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 	}
 	hasMostlyFailed := func(isSelected func(topology.Member) bool) bool {
 		failedCount := countFunc(failures, func(failure Failure) bool { return isSelected(members[failure.NodeName]) })
-		return failedCount > 0 && 2*failedCount > countFunc(slices.Collect(maps.Values(members)), isSelected)
+		if failedCount == 0 {
+			return false
+		}
+		_, replacedCount := p.countDepartures(rollout, isSelected)
+		return 2*failedCount > countFunc(slices.Collect(maps.Values(members)), isSelected)-replacedCount
 	}
 	return hasMostlyFailed(func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) }) ||
 		rollout.Result == ResultNone && hasMostlyFailed(func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex })

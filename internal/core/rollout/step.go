@@ -14,6 +14,8 @@ type stepCounts struct {
 	pending, baking int
 	// The others count only the servers that the step's own selectors match.
 	healthy, excused, absent int
+	// failed is the part of absent that has failed.
+	failed int
 }
 
 // advanceSteps moves rollout, that of the active release, past each finished step. Without a plan it has only the last.
@@ -73,7 +75,10 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		}
 		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking
 		switch {
-		case hasPlan && entry.isFailure(), entry.HasLostDisk:
+		case hasPlan && entry.isFailure():
+			own.absent++
+			own.failed++
+		case entry.HasLostDisk:
 			own.absent++
 		case server.isHealthyOn(rollout.Position):
 			if own.healthy++; (server.HealthyTime < plan.BakeDuration || server.Report.Health == HealthFailing) && !isLate {
@@ -94,7 +99,8 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 			counts.pending++
 		}
 	}
-	counts.absent += countFunc(p.listExpiredMembers(rollout), func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) })
+	isInStep := func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) }
+	counts.absent += countFunc(p.listExpiredMembers(rollout), isInStep) - p.countOffsetFailures(rollout, counts.failed, isInStep)
 	if hasPlan && counts.healthy > 0 && p.lacksBakedServer(rollout, plan, lastBakedIndex) {
 		counts.baking++
 	}
@@ -153,27 +159,59 @@ func (p *pass) countMissingAddedServers(rollout *Rollout) int {
 		return 0
 	}
 	isAdded := func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex }
-	count := countFunc(p.listExpiredMembers(rollout), isAdded)
+	count, failedCount := countFunc(p.listExpiredMembers(rollout), isAdded), 0
 	for _, server := range p.servers {
 		switch entry := p.getEffectiveEntry(rollout, server.Name); {
 		case !isAdded(server.Member), !p.isCountedInSteps(server), entry.Phase == PhaseExcused:
 		case entry.isFailure():
-			count++
+			failedCount++
 		case server.isHealthyOn(rollout.Position):
 			count--
 		case server.isAbsent():
 			count++
 		}
 	}
-	return count
+	return count + failedCount - p.countOffsetFailures(rollout, failedCount, isAdded)
+}
+
+// countOffsetFailures returns how many of failedCount the selected servers offset that
+// have left without a replacement, as in exceedsPlanLimit. They offset no server that is down.
+func (p *pass) countOffsetFailures(rollout *Rollout, failedCount int, isSelected func(topology.Member) bool) int {
+	if failedCount == 0 {
+		return 0
+	}
+	departedCount, replacedCount := p.countDepartures(rollout, isSelected)
+	return min(failedCount, departedCount-replacedCount)
+}
+
+// countDepartures returns the number of selected servers that have activated the release and left the fleet by a clean exit.
+// replacedCount is at most that: each selected server that is late, or has joined during the plan, replaces one.
+func (p *pass) countDepartures(rollout *Rollout, isSelected func(topology.Member) bool) (departedCount, replacedCount int) {
+	for name, entry := range rollout.Entries {
+		if !isSelected(entry.toMember(name)) {
+			continue
+		}
+		server := p.byName[name]
+		if server == nil && entry.Presence == PresenceDeparted && !entry.isFailure() {
+			departedCount++
+		}
+		if !p.fleet.IsCordoned(name) && (entry.IsLate || server != nil && p.hasJoinedSinceSelection(server)) {
+			replacedCount++
+		}
+	}
+	return departedCount, min(replacedCount, departedCount)
 }
 
 // hasJoinedDuringRollout reports whether server has joined a channel with an earlier release since the
 // command that selected the active one, and has no release yet. Autoscaling would otherwise delay a step indefinitely.
 func (p *pass) hasJoinedDuringRollout(server *Server) bool {
+	return server.Report.RunningName == "" && len(p.channel.PastRollouts) > 0 && p.hasJoinedSinceSelection(server)
+}
+
+// hasJoinedSinceSelection reports whether server has joined the fleet since the command that selected the active release.
+func (p *pass) hasJoinedSinceSelection(server *Server) bool {
 	active := p.channel.Active
-	return server.Report.RunningName == "" && len(p.channel.PastRollouts) > 0 &&
-		server.JoinPosition.Compare(active.Position) >= 0 && server.JoinPosition.Compare(active.SelectedPosition) >= 0
+	return server.JoinPosition.Compare(active.Position) >= 0 && server.JoinPosition.Compare(active.SelectedPosition) >= 0
 }
 
 // markSucceeded drops the failures that the release has overcome. The rest of an observation matters only to CountSilentServers.

@@ -1,0 +1,13 @@
+# Replaced servers prevented a plan's rollback
+
+**Found by.** A model, as an independent tester of an earlier fix, which had caused it.
+
+**How it showed.** With `--max-failures 2`, both ephemeral servers of a step were replaced under new names during the bake. Both replacements failed their health check, and the plan neither rolled back nor continued.
+
+**Cause.** The halt counted each departed server beside its replacement (2 of 4 failed), while the step omitted them (0 of 2 healthy).
+
+**Fix.** Both use `countDepartures`. Each server that is late for the bake, or has joined during the plan, replaces one departed server.
+
+**Cost and limits.** Only the leader's memory holds the join of a server that is not late. After a change of leader its predecessor counts again, and a step without a healthy server then waits.
+
+**Tests.** `TestPlanFailsOnTheReplacementsOfItsStep`.
