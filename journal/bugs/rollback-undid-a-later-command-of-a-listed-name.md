@@ -8,6 +8,6 @@
 
 **Fix.** It compares the position at which the last selecting command began.
 
-**Cost and limits.** That first made a repeated `publish` count as a later command, as the next tester showed. A repetition now keeps its rank if the earlier upload is known to have its files. After a streamed upload that may be unknown, and the rollback is then refused and must be repeated.
+**Cost and limits.** That first made a repeated `publish` count as a later command, as the next tester showed. A repetition now keeps its rank if the earlier upload is known to have its files. After a streamed upload that may be unknown, and the rollback is then refused and must be repeated. So it is after a repeated `deploy SOURCE`: a third tester showed that the record does not distinguish that from the promotion of a staged release, which the rollback had undone.
 
 **Tests.** `TestRollbackYieldsToALaterCommandUnderTheNameOfAnEarlierPublication` failed before the fix. `TestRollbackSupersedesTheRepetitionOfAnEarlierPublication` covers the repetition.

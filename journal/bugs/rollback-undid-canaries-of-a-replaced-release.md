@@ -8,4 +8,6 @@
 
 **Fix.** It examines those too, with and without a release name.
 
-**Tests.** `TestRollbackYieldsToLaterCanariesOfAReplacedStagedRelease`.
+A second rollback to the same release also hid a later canary, since the command stopped at the first later release and then exempted it by name. It now examines all.
+
+**Tests.** `TestRollbackYieldsToLaterCanariesOfAReplacedStagedRelease`, `TestRollbackYieldsToACanaryAfterAnotherRollbackToItsTarget`.

@@ -74,7 +74,7 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
-		if later := findLaterRelease(channel, head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position); later != nil && later.Name != name {
+		if later := findLaterRelease(channel, head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position, name); later != nil {
 			return fmt.Errorf("%w: a later command selected release %q during the reread of release %q; repeat the rollback if it is still needed, "+
 				"with --skip-rehash to omit the reread", ErrUnchanged, later.Name, name)
 		}
@@ -82,9 +82,9 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 	return nil
 }
 
-// findLaterRelease returns the release of current to which a rollback yields, or nil: one that servers may run, and whose
+// findLaterRelease returns the release of current to which a rollback to targetName yields, or nil: another that servers may run, and whose
 // command began after the record at startPosition. initial is the channel in that record.
-func findLaterRelease(initial, current record.Channel, startPosition record.Position) *record.Release {
+func findLaterRelease(initial, current record.Channel, startPosition record.Position, targetName string) *record.Release {
 	releases := []*record.Release{current.Active}
 	if len(current.Canaries) > 0 {
 		releases = append(releases, current.Staged)
@@ -93,20 +93,24 @@ func findLaterRelease(initial, current record.Channel, startPosition record.Posi
 		releases = append(releases, &current.EarlierCanaries[index].Release)
 	}
 	for _, release := range releases {
-		if release != nil && release.SelectedPosition.Compare(startPosition) > 0 && !isSelectedByPublication(initial, release) {
+		if release != nil && release.Name != targetName && release.SelectedPosition.Compare(startPosition) > 0 && !isSelectedByPublication(initial, current, release) {
 			return release
 		}
 	}
 	return nil
 }
 
-// isSelectedByPublication reports whether the last command to have selected release, which may be nil, is a
-// publication that channel lists, or a repetition that is known to have its files and so keeps its rank.
-func isSelectedByPublication(channel record.Channel, release *record.Release) bool {
-	return release != nil && slices.ContainsFunc(channel.Publications, func(publication record.Publication) bool {
+// isSelectedByPublication reports whether the last command to have selected release, which is nil or one of current, is
+// a publication that initial lists, or a repetition that is known to have its files and so keeps its rank.
+func isSelectedByPublication(initial, current record.Channel, release *record.Release) bool {
+	if release == nil {
+		return false
+	}
+	// The activation of a staged release inherits no rank, and the record does not show whether a plan's release was staged.
+	mayBePromoted := release.SelectedPosition.Compare(release.Position) >= 0 || current.Plan != nil && current.Plan.ReleasePosition == release.Position
+	return slices.ContainsFunc(initial.Publications, func(publication record.Publication) bool {
 		hasEqualFiles, _ := compareFiles(publication.Upload, *release)
-		isCommittedByCommand := release.SelectedPosition.Compare(release.Position) < 0 // Otherwise the command has activated a staged release.
-		return publication.Position == release.SelectedPosition || publication.ReleaseName == release.Name && hasEqualFiles && isCommittedByCommand
+		return publication.Position == release.SelectedPosition || publication.ReleaseName == release.Name && hasEqualFiles && !mayBePromoted
 	})
 }
 

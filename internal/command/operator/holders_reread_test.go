@@ -41,20 +41,20 @@ func TestRollbackYieldsOnlyToALaterActivation(t *testing.T) {
 		earlier := model.startPublication("v3", isStaged)
 		initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
 		require.NoError(t, model.applyChange(earlier.commitRelease))
-		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition, "v1"))
 		isNeeded, err := checkPreviousTarget(initial, model.getChannel(), "v1")
 		require.NoError(t, err)
 		require.True(t, isNeeded)
 
 		model.publishRelease(t, "checkpoint", true)
-		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+		require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition, "v1"))
 		model.publishRelease(t, "fix", false)
-		require.Equal(t, "fix", findLaterRelease(initial, model.getChannel(), startPosition).Name)
+		require.Equal(t, "fix", findLaterRelease(initial, model.getChannel(), startPosition, "v1").Name)
 	}
 }
 
 func TestRollbackYieldsToALaterCommandUnderTheNameOfAnEarlierPublication(t *testing.T) {
-	for _, command := range []string{"activate", "publish"} {
+	for _, command := range []string{"activate", "deploy", "publish"} {
 		t.Run(command, func(t *testing.T) {
 			var model fleetModel
 			model.publishRelease(t, "v1", false)
@@ -65,14 +65,22 @@ func TestRollbackYieldsToALaterCommandUnderTheNameOfAnEarlierPublication(t *test
 			}
 			require.NoError(t, model.applyChange(earlier.announceUpload))
 			initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
-			if command == "publish" {
+			switch command {
+			case "publish":
 				model.publishRelease(t, "v3", false)
-			} else {
+			case "deploy":
+				require.NoError(t, model.applyChange(earlier.commitRelease))
+				later := model.startPublication("v3", false)
+				require.NoError(t, model.applyChange(func(channel *channelEdit) error {
+					channel.plan = &record.Plan{}
+					return later.commitRelease(channel)
+				}))
+			default:
 				require.NoError(t, model.applyChange(earlier.commitRelease))
 				require.NoError(t, model.applyChange(func(channel *channelEdit) error { return channel.activateStaged("v3", nil, false) }))
 			}
 
-			require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition), "v3"))
+			require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition, "v1"), "v3"))
 			_, err := checkPreviousTarget(initial, model.getChannel(), "v1")
 			require.ErrorIs(t, err, ErrSuperseded)
 		})
@@ -87,7 +95,7 @@ func TestRollbackSupersedesTheRepetitionOfAnEarlierPublication(t *testing.T) {
 	initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
 	model.publishRelease(t, "v3", false)
 
-	require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition))
+	require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition, "v1"))
 	isNeeded, err := checkPreviousTarget(initial, model.getChannel(), "v1")
 	require.NoError(t, err)
 	require.True(t, isNeeded)
@@ -105,7 +113,7 @@ func TestRollbackYieldsToLaterCanariesOfAReplacedStagedRelease(t *testing.T) {
 	}))
 	require.NoError(t, model.applyChange(earlier.commitRelease))
 
-	require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition), "v3"))
+	require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition, "v1"), "v3"))
 	_, err := checkPreviousTarget(initial, model.getChannel(), "v1")
 	require.ErrorIs(t, err, ErrSuperseded)
 }
@@ -126,4 +134,19 @@ func TestRereadIsForwardedThroughAnyOrigin(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isIntact)
 	require.Equal(t, []string{"holder>", "origin-1>holder", "origin-2>holder"}, requests)
+}
+
+func TestRollbackYieldsToACanaryAfterAnotherRollbackToItsTarget(t *testing.T) {
+	var model fleetModel
+	model.publishRelease(t, "v1", false)
+	model.publishRelease(t, "v2", false)
+	initial, startPosition := model.state.Clone().GetChannel(record.DefaultChannel), model.state.Position
+	require.NoError(t, model.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(newRelease("v1"), true) }))
+	require.Nil(t, findLaterRelease(initial, model.getChannel(), startPosition, "v1"))
+
+	model.publishRelease(t, "fix", true)
+	require.NoError(t, model.applyChange(func(channel *channelEdit) error {
+		return channel.activateStaged("fix", []record.Selector{{Site: "ams"}}, false)
+	}))
+	require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition, "v1"), "fix"))
 }

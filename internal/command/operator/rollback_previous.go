@@ -59,8 +59,8 @@ func checkPreviousTarget(observed, current record.Channel, targetName string) (i
 	switch {
 	case fleetstatus.IsRolledBack(current) && current.Active.Name == targetName:
 		return false, nil
-	case isSelectedByPublication(observed, current.Active) && !current.Active.IsRollback && current.Active.Name != targetName && len(current.Canaries) == 0,
-		isSelectedByPublication(observed, current.Staged) && reflect.DeepEqual(observed.Active, current.Active) && len(current.Canaries) == 0 && !hasLaterCanaries(observed, current):
+	case isSelectedByPublication(observed, current, current.Active) && !current.Active.IsRollback && current.Active.Name != targetName && len(current.Canaries) == 0,
+		isSelectedByPublication(observed, current, current.Staged) && reflect.DeepEqual(observed.Active, current.Active) && len(current.Canaries) == 0 && !hasLaterCanaries(observed, current):
 		return true, nil // The rollback supersedes a publication that began before it.
 	case !reflect.DeepEqual(observed.Active, current.Active), !reflect.DeepEqual(observed.Staged, current.Staged), len(observed.Canaries) != len(current.Canaries):
 		return false, fmt.Errorf("the rollback to release %q was %w by %s, and has changed nothing", targetName, ErrSuperseded, describeTarget(current))

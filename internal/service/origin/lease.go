@@ -128,12 +128,29 @@ func selectPins(missingDigests []manifest.Digest, holdings []peerHolding, previo
 	return pins, blockingDigests
 }
 
+// pinSurvey has the addresses of the nodes that have listed a release in a survey. It is nil if no release is missing.
+type pinSurvey map[string]bool
+
+func newPinSurvey(holdings []peerHolding) pinSurvey {
+	survey := pinSurvey{}
+	for _, holding := range holdings {
+		survey[holding.peer.Address] = true
+	}
+	return survey
+}
+
+// omitsServer reports whether the server at address may have a last copy that selectPins has not seen, and so must keep its pins.
+func (s pinSurvey) omitsServer(address string) bool { return s != nil && !s[address] }
+
 // renewPins replaces previous, which is its last result, with the selectPins for missingDigests. It returns the pins that are in effect.
 func (o *Origin) renewPins(ctx context.Context, missingDigests []manifest.Digest, previous pinTable) pinTable {
 	var pins pinTable
 	var blockingDigests []manifest.Digest
+	var survey pinSurvey
 	if missingDigests = slices.DeleteFunc(slices.Clone(missingDigests), o.isEvictedWithConsent); len(missingDigests) > 0 {
-		pins, blockingDigests = selectPins(missingDigests, o.surveyAllPeers(ctx), previous)
+		holdings := o.surveyAllPeers(ctx)
+		pins, blockingDigests = selectPins(missingDigests, holdings, previous)
+		survey = newPinSurvey(holdings)
 	}
 	if ctx.Err() != nil {
 		return previous
@@ -142,14 +159,15 @@ func (o *Origin) renewPins(ctx context.Context, missingDigests []manifest.Digest
 	if len(pins) > 0 && len(previous) == 0 {
 		defer o.config.Logger.Info("servers keep rollback releases until their refill", "server_count", len(pins))
 	}
-	if granted := o.requestPins(ctx, pins, previous); ctx.Err() == nil {
+	if granted := o.requestPins(ctx, pins, previous, survey); ctx.Err() == nil {
 		return granted
 	}
 	return pins
 }
 
-// requestPins replaces every pin of this origin, also one of an earlier process, with pins. It returns those that are in effect.
-func (o *Origin) requestPins(ctx context.Context, pins, previous pinTable) pinTable {
+// requestPins replaces every pin of this origin, also one of an earlier process, with pins, except on the servers
+// that survey omits. It returns those that are in effect.
+func (o *Origin) requestPins(ctx context.Context, pins, previous pinTable, survey pinSurvey) pinTable {
 	requesterID := manifest.ComputeDigest([]byte("refill pins of " + o.config.NodeName)).GetContentID()
 	var mutex sync.Mutex
 	granted := pinTable{}
@@ -160,7 +178,7 @@ func (o *Origin) requestPins(ctx context.Context, pins, previous pinTable) pinTa
 				return
 			}
 			o.unpinnedAddresses.Delete(server.Address)
-			if replica.RequestPin(ctx, o.config.Dialer, server.Address, requesterID, digests) != nil {
+			if survey.omitsServer(server.Address) || replica.RequestPin(ctx, o.config.Dialer, server.Address, requesterID, digests) != nil {
 				digests = previous[server.Address] // The next round repeats the request, or the pin lapses.
 			} else if isUnpinning {
 				o.unpinnedAddresses.Store(server.Address, true)
@@ -184,7 +202,7 @@ func (o *Origin) endPins(ctx context.Context, pins pinTable) {
 	for address, digests := range pins {
 		remaining[address] = slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return !slices.Contains(blockingDigests, digest) })
 	}
-	o.requestPins(ctx, remaining, nil)
+	o.requestPins(ctx, remaining, nil, nil)
 }
 
 // hasNewlyBlockedServer reports whether a server of pins lacks space, and has a pinned release that is not among blockingDigests.

@@ -63,3 +63,13 @@ func TestPinsEndOnlyAfterALastingDiskFailure(t *testing.T) {
 	require.Empty(t, selectAfterDelay(true))
 	require.Equal(t, digests, selectAfterDelay(false))
 }
+
+func TestServerThatMissesASurveyKeepsItsPins(t *testing.T) {
+	var holding peerHolding
+	holding.peer.Address = "192.0.2.1:1"
+	survey := newPinSurvey([]peerHolding{holding})
+	require.False(t, survey.omitsServer(holding.peer.Address))
+	require.True(t, survey.omitsServer("192.0.2.2:1"))
+	require.True(t, newPinSurvey(nil).omitsServer(holding.peer.Address), "no server has answered")
+	require.False(t, pinSurvey(nil).omitsServer(holding.peer.Address), "no release is missing")
+}

@@ -1,0 +1,13 @@
+# A missed survey unpinned the last copy of a release
+
+**Found by.** A model, as an independent tester.
+
+**How it showed.** A server with the only copy of a rollback release stalled for 7.5 s while it waited for the origin's refill. It then evicted that release.
+
+**Cause.** The origin took a server that had not answered its survey for one without the release, and ended its pins.
+
+**Fix.** While a release is missing, the origin changes the pins only of servers that have answered.
+
+**Cost and limits.** Such a server keeps a needless pin until the next round.
+
+**Tests.** `TestServerThatMissesASurveyKeepsItsPins` covers the rule, but not the requests.
