@@ -68,3 +68,14 @@ func TestRestartWithTwoStoredCommandsWithoutEventsCausesNoGap(t *testing.T) {
 	commands := []*events.Event{{ID: "1", Position: record.Position{Generation: 1, Sequence: 4}}, {ID: "2", Position: position}}
 	knownissue.ExpectFailure(t, "a new leader takes two commands without events for a restore", len(r.selectDueCommands(commands, index)) > len(commands))
 }
+
+func TestCrashOfEveryTrackerDuringACommitCausesNoGap(t *testing.T) {
+	startedAt, position := time.Now().Add(-time.Minute), record.Position{Generation: 1, Sequence: 5}
+	index := events.NewIndex()
+	index.AddEvent(&events.Event{ID: "0"})
+	// The record at position was only pending when this tracker started.
+	r := &recorder{Service: &Service{startedAt: startedAt, startPosition: record.Position{Generation: 1, Sequence: 4}}, pendingID: "1", pendingSince: startedAt, termPosition: position}
+	r.view.LeaderSince = startedAt
+	due := r.selectDueCommands([]*events.Event{{ID: "1", Release: "v1", Position: position}}, index)
+	knownissue.ExpectFailure(t, "a record that was pending at a crash counts as restored", len(due) > 1)
+}

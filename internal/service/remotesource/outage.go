@@ -158,9 +158,12 @@ type rangeRequester func(ctx context.Context, offset int64, size int) (io.ReadCl
 // readWithRetries fills data from offset with the responses of requestRange. It resumes one that ends early or becomes slow.
 func (r *retrier) readWithRetries(ctx context.Context, offset int64, data []byte, requestRange rangeRequester) error {
 	for len(data) > 0 {
-		var readCount int
+		readCount, timeout := 0, bodyTimeout
 		err := r.callDuringOutage(ctx, func() (err error) {
-			readCount, err = readResponse(ctx, offset, data, requestRange)
+			readCount, err = readResponse(ctx, offset, data, timeout, requestRange)
+			if temporary := findTemporaryError(err); temporary != nil && temporary.isStall {
+				timeout = min(2*timeout, maxHeaderTimeout)
+			}
 			return err
 		})
 		if err != nil {
@@ -173,7 +176,7 @@ func (r *retrier) readWithRetries(ctx context.Context, offset int64, data []byte
 }
 
 // readResponse returns an error unless it has filled part of data.
-func readResponse(ctx context.Context, offset int64, data []byte, requestRange rangeRequester) (int, error) {
+func readResponse(ctx context.Context, offset int64, data []byte, timeout time.Duration, requestRange rangeRequester) (int, error) {
 	requestCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body, err := requestRange(requestCtx, offset, len(data))
@@ -181,7 +184,7 @@ func readResponse(ctx context.Context, offset int64, data []byte, requestRange r
 		return 0, err
 	}
 	defer body.Close()
-	defer time.AfterFunc(bodyTimeout, func() { cancel(fmt.Errorf("no complete response within %s", bodyTimeout)) }).Stop()
+	defer time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no complete response within %s", timeout)) }).Stop()
 	readCount, err := io.ReadFull(body, data)
 	if err == nil {
 		return readCount, nil
@@ -198,12 +201,17 @@ func formatRange(offset int64, size int) string {
 	return fmt.Sprintf("%d-%d", offset, offset+int64(size)-1)
 }
 
-// fetchDocument repeats fetch during an outage, and limits each attempt to documentTimeout.
+// fetchDocument repeats fetch during an outage, and limits the first attempt to documentTimeout.
 func (r *retrier) fetchDocument(ctx context.Context, fetch func(context.Context) error) error {
+	timeout := documentTimeout
 	return r.callDuringOutage(ctx, func() error {
-		attemptCtx, cancel := context.WithTimeoutCause(ctx, documentTimeout, fmt.Errorf("no complete response within %s", documentTimeout))
+		attemptCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no complete response within %s", timeout))
 		defer cancel()
-		return fetch(attemptCtx)
+		err := fetch(attemptCtx)
+		if attemptCtx.Err() != nil {
+			timeout = min(2*timeout, maxHeaderTimeout)
+		}
+		return err
 	})
 }
 
