@@ -172,3 +172,19 @@ func TestNewServerGetsTheFallbackLongAfterTheTrackersLostTheirDisks(t *testing.T
 	w.runFor(time.Minute)
 	require.Equal(t, "v1", added.servedName)
 }
+
+func TestReturningNameAwaitsItsStepAfterARollback(t *testing.T) {
+	w := newWorld(t, 1, nil, 2, 1)
+	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+	w.requireSuccess("v2")
+	w.servers[0].isEphemeral = true
+	w.servers[0].stopProcess()
+	w.runFor(time.Second)
+	w.requireCommit(record.ActionRollback, w.rollBackTo("v1"))
+	w.runFor(time.Minute)
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Server: "r1-0"}}}, BakeDuration: time.Hour}))
+	w.runFor(10 * time.Second)
+	w.servers[0].restartWithEmptyDisk()
+	w.runFor(time.Minute)
+	require.Equal(t, "v1", w.servers[0].machine.Current.Name)
+}

@@ -212,7 +212,7 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 		return BlockFailure
 	case report.RunningPosition == release.Position, rollout.Result == ResultSucceeded && report.RunningName == "":
 		return BlockNone
-	case isInLaterStep && !c.hasLostRelease(member.Name, report, release):
+	case isInLaterStep && !c.hasLostRelease(channel, member.Name, report, release):
 		return BlockStep
 	case rollout.GetHalt(member.Location) != HaltNone && (plan != nil || report.MaxFailureCount > 0):
 		return BlockHalt
