@@ -126,14 +126,27 @@ func (a *Activator) runHook(ctx context.Context, kind activationstate.ActionKind
 		}
 		return err
 	}
+	// The hook may enable the service before a drain that begins after this point.
+	drained := slices.DeleteFunc(slices.Clone(a.config.Server.ListActivators()), func(other *Activator) bool {
+		return other == a || !other.GetMachine().HasFailedUndrain
+	})
 	err := a.config.Hook.load(ctx, input)
 	switch {
 	case err == nil:
 		logger.Info("activation hook succeeded")
+		for _, other := range drained {
+			other.reportUndrain()
+		}
 	case ctx.Err() != nil:
 		logger.Warn("activation hook interrupted")
 	default:
 		logger.Error("activation hook failed", "error", err)
 	}
 	return err
+}
+
+// reportUndrain clears State.HasFailedUndrain, since the hook of another channel has succeeded. It never blocks.
+func (a *Activator) reportUndrain() {
+	a.isUndrainedByOther.Store(true)
+	a.Wake()
 }

@@ -67,12 +67,14 @@ type Activator struct {
 	wake        wakeup.Signal
 	// drainRequests has the channels that Run closes once it has stored Machine.AdoptDrain.
 	drainRequests chan chan struct{}
-	published     atomic.Pointer[activationstate.Machine]
-	gapPosition   *record.Position // see history.GapPosition
-	watchdog      switchWatchdog
-	hookOutput    atomic.Pointer[outputRecorder]
-	switchError   atomic.Pointer[error]
-	saveError     atomic.Pointer[error] // points to the result of the last write
+	// isUndrainedByOther is set by reportUndrain until the next decision.
+	isUndrainedByOther atomic.Bool
+	published          atomic.Pointer[activationstate.Machine]
+	gapPosition        *record.Position // see history.GapPosition
+	watchdog           switchWatchdog
+	hookOutput         atomic.Pointer[outputRecorder]
+	switchError        atomic.Pointer[error]
+	saveError          atomic.Pointer[error] // points to the result of the last write
 
 	// Only Run's goroutine uses the remaining fields.
 	machine   activationstate.Machine
@@ -192,6 +194,9 @@ func (a *Activator) Run(ctx context.Context) {
 }
 
 func (a *Activator) decide() activationstate.Action {
+	if a.isUndrainedByOther.Swap(false) {
+		a.machine.HasFailedUndrain = false
+	}
 	inputs := a.config.Server.PrepareDecision(&a.machine)
 	if a.backup != nil && inputs.Fleet.Position != (record.Position{}) {
 		a.restoreBackup(inputs.Fleet)
