@@ -186,3 +186,35 @@ func TestScaleInBesideAToleratedFailureStallsNoPlan(t *testing.T) {
 		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), rack)
 	}
 }
+
+// spreadsAfterRestore reports whether v2 passes a dead server of step 2, which has serverCount servers, after a restore of the trackers to step 1.
+func spreadsAfterRestore(t *testing.T, serverCount int) bool {
+	t.Helper()
+	w := newWorld(t, 1, nil, 1, serverCount, 2)
+	w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}, {{Rack: "r1"}}}, BakeDuration: 20 * time.Second})
+	backups := w.backUpTrackers()
+	w.waitUntil("the second bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+	w.findServer("r1-0").killProcess()
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.restartTrackers(backups)
+	w.runFor(2 * time.Minute)
+	return w.findServer("r2-0").servedName == "v2"
+}
+
+func TestRestoredTrackersKeepTheHaltOfALaterStep(t *testing.T) {
+	for _, serverCount := range []int{1, 3} {
+		require.False(t, spreadsAfterRestore(t, serverCount), "servers in step 2: %d", serverCount)
+	}
+}
+
+func TestShortLivedServersProlongNoBake(t *testing.T) {
+	w := newWorld(t, 1, nil, 1)
+	w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second})
+	for index := range 12 {
+		added := w.addServer("r1", index, nil)
+		added.isEphemeral = true
+		w.runFor(15 * time.Second)
+		added.stopProcess()
+	}
+	knownissue.ExpectFailure(t, "short-lived servers prolong the last bake", w.findRollout("v2").Result == rollout.ResultNone)
+}

@@ -67,7 +67,14 @@ func (p *pass) mayHaveEarlierGrant(rollout *Rollout, server *Server) bool {
 	plan := findPlan(p.channel, rollout.Position)
 	isStepKnown := plan != nil && !rollout.LacksHistory && p.channel.Active.ContinuedPosition == record.Position{}
 	return (p.input.IsNewCluster || rollout.PredatesCluster && !server.HasReport) && !server.hasPassed(rollout.Position) &&
-		(!isStepKnown || plan.FindStepIndex(server.Member) <= rollout.StepIndex)
+		(!isStepKnown || plan.FindStepIndex(server.Member) <= rollout.StepIndex || p.hasReachedStep(rollout, plan, plan.FindStepIndex(server.Member)))
+}
+
+// hasReachedStep reports whether a server of stepIndex or a later step runs the release. The StepIndex of a restored tracker may be lower.
+func (p *pass) hasReachedStep(rollout *Rollout, plan *record.Plan, stepIndex int) bool {
+	return slices.ContainsFunc(p.servers, func(server *Server) bool {
+		return server.Report.RunningPosition == rollout.Position && plan.FindStepIndex(server.Member) >= stepIndex
+	})
 }
 
 // awaitsLostProgress reports whether the trackers have lost the state of the plan of rollout, and unheard servers may show that
