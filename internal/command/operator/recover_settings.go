@@ -29,11 +29,15 @@ func keepRestrictions(next *record.State, selected *record.Record, heads, record
 // findSettingsAtFork returns a state with the last settings that selected and head have shared. The record at the fork may be
 // pruned, but a later one of either side has its settings until that side changes them. Older settings make more restrictions look new.
 func findSettingsAtFork(selected, head *record.Record, records []*record.Record) (base record.State) {
+	var basePosition record.Position
 	for _, stored := range append(slices.Clip(records), selected, head) {
 		isOfHead, isOfSelected, position := head.DescendsFrom(stored), selected.DescendsFrom(stored), stored.State.SettingsPosition
+		if isOfHead && isOfSelected { // A recovery supersedes discarded settings, even if their SettingsPosition is higher than its own.
+			position = stored.State.Position
+		}
 		isShared := isOfHead && isOfSelected || (isOfHead || isOfSelected) && head.SharesAncestorAt(selected, position)
-		if isShared && cmp.Or(position.Compare(base.SettingsPosition), stored.State.Position.Compare(base.Position)) > 0 {
-			base = stored.State
+		if isShared && cmp.Or(position.Compare(basePosition), stored.State.Position.Compare(base.Position)) > 0 {
+			base, basePosition = stored.State, position
 		}
 	}
 	return base

@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 // testSigner builds signed histories as the commands do, without a tracker.
@@ -135,6 +136,27 @@ func TestRecoveryRestoresNoLiftedRestrictionIfTheForkIsPruned(t *testing.T) {
 		require.Zero(t, actual.Limits)
 		require.ElementsMatch(t, expected, actual.CordonedNames)
 	}
+}
+
+func TestSecondRecoveryRestoresNoLiftedRestriction(t *testing.T) {
+	signer, common := newTestSigner(t)
+	common = signer.applyChanges(common, setLimits(record.Limits{RackIngressBitsPerSecond: 5}, "lifted"))
+	fork := signer.recoverHistories(signer.recoverHistories(common), signer.applyChanges(common, setLimits(record.Limits{})))
+	require.True(t, fork.State.HasSettingsOf(common.State))
+	*signer.records = append(*signer.records, fork)
+	selected := signer.applyChanges(signer.recoverHistories(fork), setLimits(record.Limits{}))
+	actual := signer.recoverHistories(selected, signer.applyChanges(fork, commitTo(record.DefaultChannel, "fix", false))).State
+	require.Zero(t, actual.Limits)
+	require.Empty(t, actual.CordonedNames)
+}
+
+func TestRecoveryKeepsACordonThatWasLiftedAndSetAgain(t *testing.T) {
+	signer, common := newTestSigner(t)
+	common = signer.applyChanges(common, setLimits(record.Limits{}, "repeated"))
+	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}))
+	discarded := signer.applyChanges(common, setLimits(record.Limits{}), setLimits(record.Limits{}, "repeated"))
+	actual := signer.recoverHistories(selected, discarded).State
+	knownissue.ExpectFailure(t, "a recovery ends a cordon that the discarded history has lifted and set again", !actual.IsCordoned("repeated"))
 }
 
 func TestRecoveryOfAnEmptiedMemberNeedsTheAuthority(t *testing.T) {

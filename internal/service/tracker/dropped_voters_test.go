@@ -1,0 +1,32 @@
+package tracker
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
+)
+
+func TestDroppedVotersAlsoConfirmTheNextCommandOfACurrentOperator(t *testing.T) {
+	isConfirmed := false
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		origin, nodes := f.startOrigin("origin"), f.startFleet(1)
+		next, err := record.DeriveChild(f.fleet.Operator, f.runCommand())
+		require.NoError(t, err)
+		require.False(t, next.Voters.IsEmpty())
+		next.Voters, next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Voters{}, record.Position{}
+		f.submit(next)
+		f.advance(time.Second)
+		f.kill(origin, nodes[0])
+		f.startOrigin("new-origin")
+		f.connect(newFakeNode("new-server", "192.0.2.2:1"))
+		f.advance(time.Second)
+		isConfirmed = f.waitForCopies(t.Context(), f.commitCommand()) == nil
+	})
+	knownissue.ExpectFailure(t, "new nodes alone confirm the command after a record without voters", isConfirmed)
+}
