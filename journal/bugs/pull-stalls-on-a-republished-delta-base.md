@@ -10,4 +10,4 @@
 
 **Cost and limits.** Pull the later name, or start the origin.
 
-**Tests.** None.
+**Tests.** `TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase` is an expected failure.

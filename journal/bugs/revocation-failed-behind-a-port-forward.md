@@ -10,4 +10,4 @@
 
 **Cost and limits.** Forward the tracker's own port number, or pass `--force`.
 
-**Tests.** None.
+**Tests.** `TestRevocationByNameWorksAtAnotherAddressOfTheTracker` is an expected failure.

@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
+)
+
+func TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase(t *testing.T) {
+	t.Parallel()
+	const sizeBytes, headerSize = 270 << 20, 248 // Such a source is streamed.
+	header := fmt.Sprintf("%-*s", headerSize, fmt.Sprintf(`{"weight":{"dtype":"BF16","shape":[%d],"data_offsets":[0,%d]}}`, sizeBytes/2, sizeBytes))
+	model := slices.Concat(binary.LittleEndian.AppendUint64(nil, headerSize), []byte(header), GenerateBytes(1, sizeBytes))
+	fleet, source := StartFleet(t, 1), WriteFiles(t, map[string][]byte{"model.safetensors": model})
+	fleet.MustRun("publish", source, "--name", "old", "--wait")
+	publishSequence(t, fleet, 1, 12, 1000, "--wait")
+	fleet.Agents[0].Stop()
+	fleet.WaitUntilServers("is unreachable", func(server ServerStatus) bool { return server.State == "unreachable" })
+	fleet.MustRun("remove-node", fleet.Agents[0].Name)
+	fleet.StartAgent("ams", "r1")
+	WaitUntil(t, "the new server is registered", func() bool { return len(fleet.GetStatus().Servers) == 1 })
+	fleet.MustRun("publish", source, "--name", "republished", "--stage", "--wait")
+	for offset := 8 + headerSize; offset < len(model); offset += 200 {
+		model[offset] ^= 1
+	}
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.safetensors": model}), "--name", "tuned", "--wait")
+	fleet.Origins[0].Stop()
+
+	result := fleet.Run("pull", "old", "--output-dir", t.TempDir(), "--timeout", "15s", "--json")
+	if result.ExitCode != 0 {
+		require.Contains(t, result.Stdout, "timed_out")
+	}
+	fleet.MustRun("pull", "republished", "--output-dir", t.TempDir())
+	knownissue.ExpectFailure(t, "pull stalls although a server has the files of the release", result.ExitCode != 0)
+}
