@@ -6,4 +6,4 @@
 
 **Cause.** `waitForHalt` recognized a switch by the line `release activated`. A node's log passes through a queue, so a SIGKILL from the hook can discard that line. That the agent had switched is inferred from its death, which only the hook causes.
 
-**Fix.** `waitForHalt` also counts an agent that has died. Both tests with a crashing hook now require that `current` of that agent has the release's files. The product is unchanged.
+**Fix.** `waitForHalt` also counts a dead agent that has a crashing hook and a `current` symlink. A first version counted any dead agent, which a tester found less strict. Two tests also compare the files under that symlink. The product is unchanged.

@@ -6,8 +6,8 @@
 
 **Cause.** The origin took a server that had not answered its survey for one without the release, and ended its pins.
 
-**Fix.** While a release is missing, the origin changes the pins only of servers that have answered.
+**Fix.** While a release is missing, the origin changes the pins only of servers that have answered. The next tester lost the copies by stopping the origin after a missed survey, which had emptied `blockingDigests`. A release now stays there while a server that has it pinned is silent.
 
 **Cost and limits.** Such a server keeps a needless pin until the next round.
 
-**Tests.** `TestServerThatMissesASurveyKeepsItsPins` covers the rule, but not the requests.
+**Tests.** `TestServerThatMissesASurveyKeepsItsPins` and `TestReleaseKeepsBlockingWhileItsPinnedServerIsSilent` cover the rules, but not the requests.

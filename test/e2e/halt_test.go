@@ -48,7 +48,8 @@ func waitForHalt(t *testing.T, fleet *Fleet, name string) (switched, halted []*N
 		servers := fleet.GetStatus().Servers
 		for _, agent := range fleet.Agents {
 			// The log is queued, so crashCommand can end the agent before it has written the line.
-			if !agent.IsRunning() || strings.Contains(agent.ReadStderr(), `msg="release activated" release=`+name) {
+			if !agent.IsRunning() && slices.ContainsFunc(agent.Args, isCrashingHook) && hasCurrentSymlink(agent) ||
+				strings.Contains(agent.ReadStderr(), `msg="release activated" release=`+name) {
 				switched = append(switched, agent)
 			} else if slices.ContainsFunc(servers, func(server ServerStatus) bool { return server.Name == agent.Name && isHalted(server) }) {
 				halted = append(halted, agent)
@@ -57,6 +58,13 @@ func waitForHalt(t *testing.T, fleet *Fleet, name string) (switched, halted []*N
 		return len(switched)+len(halted) == len(fleet.Agents)
 	})
 	return switched, halted
+}
+
+func isCrashingHook(argument string) bool { return strings.Contains(argument, crashCommand) }
+
+func hasCurrentSymlink(agent *Node) bool {
+	_, err := os.Readlink(filepath.Join(agent.DataDirectory, "current"))
+	return err == nil
 }
 
 // restartAgents returns once the tracker has lost the old processes and the new ones have started.

@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/test/knownissue"
 )
 
 func TestImportedFailureEndsOnlyByASuccess(t *testing.T) {
@@ -30,4 +31,14 @@ func TestImportedFailureOfAnInterruptedHookEndsWithItsReport(t *testing.T) {
 		state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[:2]}})
 		require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), expected)
 	}
+}
+
+func TestImportedCrashOutlastsTheRebootOfItsServer(t *testing.T) {
+	fleet, servers := newLargeFleet()
+	state := State{}.ImportRollout(fleet, "llm", fleet.Position, false, map[topology.Member]bool{servers[0].Member: true})
+	require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), 1)
+	// The hook had succeeded before the crash, and the upgraded agent knows of no fault.
+	servers[0].Report = Report{RunningName: "v2", RunningPosition: fleet.Position, IsLoaded: true}
+	state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[:2]}})
+	knownissue.ExpectFailure(t, "the report of the rebooted server ends its imported crash", len(state.ListFailures(fleet, "llm", fleet.Position)) == 0)
 }

@@ -142,6 +142,18 @@ func newPinSurvey(holdings []peerHolding) pinSurvey {
 // omitsServer reports whether the server at address may have a last copy that selectPins has not seen, and so must keep its pins.
 func (s pinSurvey) omitsServer(address string) bool { return s != nil && !s[address] }
 
+// listUnconfirmed returns those of blockingDigests that are still missing, and that a server which s omits has among pins. They keep blocking.
+func (s pinSurvey) listUnconfirmed(blockingDigests, missingDigests []manifest.Digest, pins pinTable) (digests []manifest.Digest) {
+	for address, pinned := range pins {
+		for _, digest := range pinned {
+			if s.omitsServer(address) && slices.Contains(blockingDigests, digest) && slices.Contains(missingDigests, digest) && !slices.Contains(digests, digest) {
+				digests = append(digests, digest)
+			}
+		}
+	}
+	return digests
+}
+
 // renewPins replaces previous, which is its last result, with the selectPins for missingDigests. It returns the pins that are in effect.
 func (o *Origin) renewPins(ctx context.Context, missingDigests []manifest.Digest, previous pinTable) pinTable {
 	var pins pinTable
@@ -151,6 +163,7 @@ func (o *Origin) renewPins(ctx context.Context, missingDigests []manifest.Digest
 		holdings := o.surveyAllPeers(ctx)
 		pins, blockingDigests = selectPins(missingDigests, holdings, previous)
 		survey = newPinSurvey(holdings)
+		blockingDigests = append(blockingDigests, survey.listUnconfirmed(*o.blockingDigests.Load(), missingDigests, previous)...)
 	}
 	if ctx.Err() != nil {
 		return previous

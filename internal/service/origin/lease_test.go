@@ -73,3 +73,10 @@ func TestServerThatMissesASurveyKeepsItsPins(t *testing.T) {
 	require.True(t, newPinSurvey(nil).omitsServer(holding.peer.Address), "no server has answered")
 	require.False(t, pinSurvey(nil).omitsServer(holding.peer.Address), "no release is missing")
 }
+
+func TestReleaseKeepsBlockingWhileItsPinnedServerIsSilent(t *testing.T) {
+	digests := []manifest.Digest{{1}, {2}, {3}}
+	pins := pinTable{"silent": digests}
+	require.Equal(t, digests[1:2], pinSurvey{}.listUnconfirmed(digests[:2], digests[1:], pins))
+	require.Empty(t, pinSurvey{"silent": true}.listUnconfirmed(digests, digests, pins))
+}
