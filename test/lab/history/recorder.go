@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,6 +17,9 @@ import (
 // CurrentLink is the name of the symlink to the active release in a data directory.
 const CurrentLink = "current"
 
+// barrierName is that of a file whose creation follows the earlier events of a directory in the queue of inotify.
+const barrierName = ".recorder-barrier"
+
 // Recorder builds a History. It observes the `current` symlinks with inotify, so
 // it costs no CPU between activations.
 type Recorder struct {
@@ -23,6 +27,7 @@ type Recorder struct {
 	verifiesAtOnce bool
 	watcher        *fsnotify.Watcher
 	stopped        chan struct{}
+	barriers       chan struct{}
 
 	mutex      sync.Mutex
 	history    History
@@ -39,7 +44,7 @@ func NewRecorder(trees map[string]Tree, verifiesAtOnce bool) (*Recorder, error) 
 		return nil, err
 	}
 	recorder := &Recorder{
-		trees: trees, verifiesAtOnce: verifiesAtOnce, watcher: watcher, stopped: make(chan struct{}),
+		trees: trees, verifiesAtOnce: verifiesAtOnce, watcher: watcher, stopped: make(chan struct{}), barriers: make(chan struct{}, 1),
 		history: History{Activations: map[string][]Activation{}},
 		servers: map[string]string{}, active: map[string]Activation{},
 	}
@@ -67,8 +72,18 @@ func (r *Recorder) Watch(server, directory string) error {
 	return r.watcher.Add(directory)
 }
 
-// Unwatch stops observing directory, so that the lab can replace it.
-func (r *Recorder) Unwatch(directory string) error { return r.watcher.Remove(directory) }
+// Unwatch stops observing directory once its earlier activations are verified, so that the lab can replace it.
+func (r *Recorder) Unwatch(directory string) error {
+	barrierPath := filepath.Join(directory, barrierName)
+	if err := os.WriteFile(barrierPath, nil, 0o600); err != nil {
+		return err
+	}
+	select {
+	case <-r.barriers:
+	case <-r.stopped:
+	}
+	return errors.Join(r.watcher.Remove(directory), os.Remove(barrierPath))
+}
 
 func (r *Recorder) handleEvents() {
 	defer close(r.stopped)
@@ -85,6 +100,8 @@ func (r *Recorder) handleEvents() {
 			}
 			if filepath.Base(event.Name) == CurrentLink {
 				r.handleLinkEvent(event)
+			} else if filepath.Base(event.Name) == barrierName && event.Has(fsnotify.Create) {
+				r.barriers <- struct{}{}
 			}
 		}
 	}

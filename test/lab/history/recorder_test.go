@@ -65,3 +65,11 @@ func TestRecorderRejectsActivationOfWrongTree(t *testing.T) {
 		})
 	}
 }
+
+func TestUnwatchWaitsForTheVerificationOfEarlierActivations(t *testing.T) {
+	recorder, releaseDirectory, link := watchServer(t)
+	require.NoError(t, renameio.Symlink(releaseDirectory, link))
+	require.NoError(t, recorder.Unwatch(filepath.Dir(link)))
+	require.Equal(t, "v1", recorder.GetActive("a").Release)
+	require.Empty(t, recorder.ListViolations())
+}
