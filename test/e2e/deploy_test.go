@@ -177,7 +177,8 @@ func TestDeadServicesAreNeitherDoneNorARollbackTarget(t *testing.T) {
 	fleet.publishRelease("v3", "--stage", "--wait")
 	require.Equal(t, "v1", fleet.getRollbackTarget("v3"))
 
-	fleet.Run("activate", "v2", "--wait").RequireFailure(t, 1, "the health check fails on agent-1")
+	// The first server whose report the command confirms decides the outcome.
+	fleet.Run("activate", "v2", "--wait").RequireFailure(t, 1, "the health check fails on agent-")
 	require.Equal(t, "activation_failed", fleet.listOutcomes()["v2"])
 	require.NoError(t, os.Remove(string(dead)))
 	fleet.WaitUntilServers("has recovered", func(server ServerStatus) bool { return server.State != "failed" })

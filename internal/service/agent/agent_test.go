@@ -219,10 +219,13 @@ func TestPauseHoldsASealedReleaseButNotARollback(t *testing.T) {
 
 	a.state.Limits.IsPaused = true
 	a.applyRecord(channel, record.Channel{Active: staged, Publications: newPublications(a.nameRelease("v4"))})
-	report := a.getChannelReport(channel)
+	var report *fleetstatus.ChannelReport
+	a.waitUntil("the upload reports the pause", func() bool { // Its replica starts in the background.
+		report = a.getChannelReport(channel)
+		return report.Releases[1].Reason == replica.ReasonPaused
+	})
 	require.Equal(t, "v2", report.ActiveRelease)
 	require.Equal(t, replica.ReasonPaused, report.Reason)
-	require.Equal(t, replica.ReasonPaused, report.Releases[1].Reason)
 
 	rollback := a.nameRelease("v1")
 	rollback.IsRollback = true
