@@ -220,7 +220,7 @@ func TestPauseHoldsASealedReleaseButNotARollback(t *testing.T) {
 	a.state.Limits.IsPaused = true
 	a.applyRecord(channel, record.Channel{Active: staged, Publications: newPublications(a.nameRelease("v4"))})
 	var report *fleetstatus.ChannelReport
-	a.waitUntil("the upload reports the pause", func() bool { // Its replica starts in the background.
+	a.waitUntil("the upload reports the pause", func() bool { // It may be deferred behind v3 for one more pass.
 		report = a.getChannelReport(channel)
 		return report.Releases[1].Reason == replica.ReasonPaused
 	})
