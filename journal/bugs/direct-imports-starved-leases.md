@@ -8,4 +8,6 @@
 
 **Fix.** A direct import lasts only at a rate that completes a piece in 4 s, or within its backoff. That grows with each failed trial, so a very slow sole path is still used.
 
+**Cost.** A server whose only path is very slow repeats its direct import until the backoff covers a piece.
+
 **Test.** `TestDirectImportsOfALargeSiteDoNotStarveItsLeasesAfterAnOutage` had 2.0 GB after a minute, and has 4.9. Its pieces have 16 MiB; smaller ones need more servers for the same effect.

@@ -8,6 +8,8 @@
 
 **Fix.** Both now hold from the start. A later tester found two more routes, which are fixed too: a usage error printed the document, and `--after` failed if the first tracker to return was behind. The command now waits for that event while the group does not work.
 
+**Cost.** A follower with a wrong tracker address waits instead of failing.
+
 **Left.** An empty `--after` still means none, since the manual's command passes that for an empty file.
 
 **Tests.** `TestEventsFollowWaitsForATrackerAndPrintsOnlyEvents` and `TestEventsFollowWaitsForATrackerThatHasTheLastEvent`.

@@ -10,4 +10,6 @@
 
 **What failed.** Requiring only a cap left capped sites at 3.1 floors. They now take 1.27 to 1.34.
 
+**Cost.** After one failed lease, a capped site may change its entry group although only the cap delayed it. That was not measured.
+
 **Tests.** That test, and `TestEntryGroupIsReplacedUnderACap`.

@@ -8,4 +8,6 @@
 
 **Fix.** That change is sent at once. The slowest server then held 55% after 16 s, against 37%.
 
+**Cost.** One more message for each change of `has_seed`.
+
 **Test.** `TestSeedIsAdvertisedBeforeTheNextHeartbeat`.

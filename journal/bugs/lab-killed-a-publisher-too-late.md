@@ -8,4 +8,6 @@
 
 **Fix.** The upload takes five times as long, so the kill may be 11 s late. The assertions are the same. The lab has no step that holds an upload at a byte count, so this remains a margin and no guarantee.
 
+**Cost.** The upload lasts 17 s instead of 3.4 s.
+
 **Test.** That scenario.

@@ -13,4 +13,6 @@
 | It outlived `--timeout` on a hung FUSE mount. | It waited for its store to close, and a process cannot exit during such a request. | It waits 5 s, and runs in the worker process of `publish`. | `TestTimeoutHoldsForAPullIntoAHungMount` |
 | On a mount that ignores `chmod`, it failed after the download with a disk error. | The mode marks a verified file. | It refuses such a mount at the start. | `TestPullRefusesAMountThatIgnoresModes` |
 
+**Cost.** `pull` no longer writes to a mount without file modes, and can outlive its timeout by 5 s on a hung one.
+
 **Left.** A node's `--data-dir` still drops a `..` lexically, since a change would move its stored data. Files with the right bytes but other modes are still refused, since modes belong to a release.

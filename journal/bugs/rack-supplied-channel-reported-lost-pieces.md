@@ -8,4 +8,6 @@
 
 **Fix.** A working neighbor that has a missing piece gives `waiting for its turn behind other transfers` too.
 
+**Cost.** None: only the reason changes.
+
 **Test.** `TestDownloadFromRackPeersReportsThatItIsQueued`.

@@ -8,4 +8,6 @@
 
 **Fix.** `resolveDigest` adopts the report in the same critical section that makes the node reachable.
 
+**Cost.** None is known.
+
 **Tests.** `TestServerBecomesReachableTogetherWithItsReport` failed before the fix.

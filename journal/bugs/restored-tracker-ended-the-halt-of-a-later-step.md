@@ -8,4 +8,6 @@
 
 **Fix.** A server that runs the release shows that its step was reached. An unreachable server of that step then counts as silent.
 
+**Cost.** After a restore, a server of that step that was down before its turn also halts the plan, until it returns or `clear-halt` runs.
+
 **Tests.** `TestRestoredTrackersKeepTheHaltOfALaterStep` failed before the fix.

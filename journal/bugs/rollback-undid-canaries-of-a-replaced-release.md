@@ -10,4 +10,6 @@
 
 A second rollback to the same release also hid a later canary, since the command stopped at the first later release and then exempted it by name. It now examines all.
 
+**Cost.** Such a `rollback` fails, and the operator must repeat it to withdraw the later canary too.
+
 **Tests.** `TestRollbackYieldsToLaterCanariesOfAReplacedStagedRelease`, `TestRollbackYieldsToACanaryAfterAnotherRollbackToItsTarget`.

@@ -8,4 +8,6 @@
 
 **Fix.** It takes the name of the rotating operator, and only the generation from that record. So does the key that forms a first-version fleet's group.
 
+**Cost.** None.
+
 **Test.** `TestRotationIsNotLoggedUnderThePreviousSigner`.

@@ -8,4 +8,6 @@
 
 **Fix.** A common ancestor ranks by its own position, so the newest one wins. If the trackers have pruned every common ancestor since the first recovery but still have the discarded record, that record still wins.
 
+**Cost.** None is known.
+
 **Test.** `TestSecondRecoveryRestoresNoLiftedRestriction`.

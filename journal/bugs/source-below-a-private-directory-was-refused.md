@@ -8,4 +8,6 @@
 
 **Fix.** A directory that cannot be searched is no checkpoint.
 
+**Cost.** A part of an unfinished checkpoint is accepted if the user cannot search the directory of its metadata.
+
 **Test.** `TestDirectoryThatCannotBeSearchedIsNoCheckpoint`.
