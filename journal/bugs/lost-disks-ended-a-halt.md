@@ -10,8 +10,14 @@
 
 **Not chosen.** A definite failure. It would roll a good plan back because of a new server.
 
-**Cost and limits.** A new server at that moment suspends its rack or the plan until `clear-halt`. No evidence remains in a channel's first release, or if a restored tracker knows the rollout but not its failure.
+**Cost and limits.** A new server at that moment suspends its rack or the plan until `clear-halt`.
 
 **Tests.** `TestHaltOutlastsTheDisksOfTheTrackersAndTheFailedServers`, `TestEmptiedServersOfAFinishedRolloutNeedNoCommand`.
 
-**Expected failure.** `TestHaltOfAFirstReleaseOutlastsLostDisks` and `TestHaltOutlastsRestoredTrackersAndEmptiedServers` show both limits in the simulation. The second has a backup from an earlier step of a plan. With one from the start of a `publish` to one rack, the halt stood.
+**Second fix.** That rule found no evidence in a channel's first release, with trackers restored from before the failure, or once the failed server had loaded the fallback or left. The controller now sends the failures behind a halt to every server, which stores and reports them. A controller that lacks them adds them again. An epoch, which grows whenever a failure ends, keeps the copy of a returning server from restoring an ended one.
+
+**Not chosen.** Suspending for every empty server after any restart of the trackers. A restart looks like a restore, and a first `publish` like lost state, so plain use would need `clear-halt`.
+
+**Its cost and limits.** Each server writes its activation history when a halt's failures change, and its report grows by about 50 bytes for each. The copy holds about 70 failures. A halt is still lost with the disks of all trackers, of the failed servers, and of every server that has received the copy, since no node then has evidence. Agents of `57610f4` store no copy.
+
+**Its tests.** `TestHaltOfAFirstReleaseOutlastsLostDisks`, `TestHaltOutlastsRestoredTrackersAndEmptiedServers`, `TestHaltOutlastsRemovedServersAndRepeatedLossesOfTheTrackers`, `TestOutdatedBackupRestoresNoFailure`, and with real processes `TestHaltOfAFirstReleaseOutlastsTheDisksOfTheTrackerAndTheFailedServer`.

@@ -1,4 +1,4 @@
-# A rebuilt server hid its failure from emptied trackers (partly open)
+# A rebuilt server hid its failure from emptied trackers
 
 **Found by.** A model, as an independent tester.
 
@@ -8,6 +8,6 @@
 
 **Fix.** During a halt, such a server stays without a release, which emptied trackers treat as a possible failure.
 
-**Cost and limits.** It waits for `retry-hook`, `clear-halt` or another release. Open: after a failed hook, a rebuilt server loads the fallback, and emptied trackers then repeat its step. A fix would have the agent store the controller's failure; it was not attempted.
+**Cost and limits.** It waits for `retry-hook`, `clear-halt` or another release. After a failed hook, a rebuilt server loads the fallback. [Its copy of the halt's failures](lost-disks-ended-a-halt.md) then keeps emptied trackers from repeating its step.
 
-**Test.** `TestHaltOutlastsARebuiltServerAndThenTheDisksOfTheTrackers`, and the expected failure `TestHaltOutlastsAServerOnTheFallbackAndThenTheDisksOfTheTrackers`.
+**Test.** `TestHaltOutlastsARebuiltServerAndThenTheDisksOfTheTrackers` and `TestHaltOutlastsAServerOnTheFallbackAndThenTheDisksOfTheTrackers`.

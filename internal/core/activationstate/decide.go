@@ -43,6 +43,9 @@ func (m *Machine) Decide(inputs Inputs) Action {
 	view := m.Evaluate(inputs)
 	action := view.selectAction()
 	*m = view.Machine
+	if backup := inputs.Assignment.FailureBackup; backup != "" && len(backup) <= rollout.MaxFailureBackupSize {
+		m.FailureBackup = []byte(backup)
+	}
 	return action
 }
 

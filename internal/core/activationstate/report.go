@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -20,7 +21,7 @@ func (v *View) GetReport() fleetstatus.ChannelReport {
 		Name: v.config.Channel, Reason: v.explainState(), Health: v.getHealth(), AwaitedPosition: v.getAwaitedPosition(),
 		FailedRelease: v.Failure.ReleaseName, FailedPosition: v.Failure.ReleasePosition, FailureRecordPosition: v.Failure.RecordPosition,
 		Fault: v.Fault.Cause, FaultRecordPosition: v.Fault.RecordPosition, IsRetryAfterRepair: v.IsRetryAfterRepair,
-		AssignedRelease: cmp.Or(newRelease(v.Assigned), v.Current).Name, FallbackRelease: v.Fallback.Name,
+		AssignedRelease: cmp.Or(newRelease(v.Assigned), v.Current).Name, FallbackRelease: v.Fallback.Name, FailureBackup: rollout.FailureBackup(v.FailureBackup),
 	}
 	report.IsActivating = v.Attempt.NeedsGrant && v.Attempt.Release.Position == report.AwaitedPosition
 	if !v.IsSymlinkLost() {

@@ -159,6 +159,8 @@ type State struct {
 	LinkedName string `json:"linked_name,omitempty"`
 	// SurvivedPositions carries Machine.survivedPositions from Machine.Stop to Start. It is immutable.
 	SurvivedPositions []record.Position `json:"survived_positions,omitempty"`
+	// FailureBackup is the last rollout.Assignment.FailureBackup that was not empty. It is immutable.
+	FailureBackup []byte `json:"failure_backup,omitempty"`
 }
 
 // IsBelowFailure reports whether the server has reverted from the release of Failure, or has not switched to it.

@@ -17,7 +17,7 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsRetryAfterRepair: c.IsRetryAfterRepair,
 		FailedPosition: c.FailedPosition, FailedName: c.FailedRelease, FailureCause: c.Reason, FailureRecordPosition: c.FailureRecordPosition,
 		Fault: c.Fault, FaultRecordPosition: c.FaultRecordPosition, IsConfirmed: c.IsConfirmed, IsConfirmedWithoutPlan: c.IsConfirmedWithoutPlan,
-		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures,
+		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures, FailureBackup: c.FailureBackup,
 		PredatesController: c.PredatesController, IsHookRunning: c.HookState == HookRunning,
 	}
 }

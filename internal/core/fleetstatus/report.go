@@ -92,6 +92,7 @@ type ChannelReport struct {
 	Fault                                string
 	IsConfirmed                          bool
 	IsRetryAfterRepair                   bool
+	FailureBackup                        rollout.FailureBackup
 	IsActivating, PredatesController     bool
 	// IsConfirmedWithoutPlan is as in rollout.Report.
 	IsConfirmedWithoutPlan bool

@@ -95,6 +95,7 @@ func (p *pass) advanceChannel(previous Channel) {
 	p.restorePlan()
 	p.addHooklessCanaries()
 	p.applyClearHalt()
+	backups := p.restoreFailures()
 	for _, rollout := range p.Rollouts {
 		p.applyReports(rollout)
 		p.dropLostDisks(rollout)
@@ -112,6 +113,7 @@ func (p *pass) advanceChannel(previous Channel) {
 	}
 	p.updateLoadedPositions(previous)
 	p.retireRollouts()
+	p.updateFailureBackup(backups)
 }
 
 // followRecord starts a rollout for each release that the record permits, that a server runs and needs a grant for, or whose failure still counts.

@@ -23,13 +23,15 @@ type Assignment struct {
 	LoadedPosition record.Position
 	// UnobservedPosition is the highest whose activations the trackers may have lost with their disks.
 	UnobservedPosition record.Position
+	// FailureBackup is empty while the server must keep its copy.
+	FailureBackup FailureBackup
 }
 
 // Equal reports whether all fields are equal.
 func (a Assignment) Equal(other Assignment) bool {
 	return slices.Equal(a.BlockedPositions, other.BlockedPositions) && a.GrantedPosition == other.GrantedPosition &&
 		a.ConfirmedPosition == other.ConfirmedPosition && a.RollbackPosition == other.RollbackPosition &&
-		a.LoadedPosition == other.LoadedPosition && a.UnobservedPosition == other.UnobservedPosition
+		a.LoadedPosition == other.LoadedPosition && a.UnobservedPosition == other.UnobservedPosition && a.FailureBackup == other.FailureBackup
 }
 
 // WithoutGrant returns what remains of a while the server cannot reach the controller.
@@ -151,6 +153,9 @@ func (s State) Assign(fleet record.State, channelName string, member topology.Me
 		}
 	}
 	assignment.LoadedPosition, assignment.UnobservedPosition = controlled.findLoadedPosition(member.Name), controlled.UnobservedPosition
+	if controlled.FailureBackup.supersedes(report.FailureBackup) {
+		assignment.FailureBackup = controlled.FailureBackup
+	}
 	running := controlled.FindRollout(report.RunningPosition)
 	hasEnded := running != nil && running.Result == ResultSucceeded ||
 		findRelease(channel, report.RunningPosition) == nil && report.RunningPosition.Compare(s.RecordPosition) < 0 &&

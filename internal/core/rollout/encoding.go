@@ -48,7 +48,7 @@ func (c Channel) isEqualTo(other Channel) bool {
 func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange {
 	change := &trackerpb.ChannelChange{
 		Name: name, HaltClearedPosition: record.EncodeOptionalPosition(next.HaltClearedPosition), RollbackPosition: record.EncodeOptionalPosition(next.RollbackPosition),
-		UnobservedPosition: record.EncodeOptionalPosition(next.UnobservedPosition),
+		UnobservedPosition: record.EncodeOptionalPosition(next.UnobservedPosition), FailureBackup: []byte(next.FailureBackup),
 	}
 	for _, nodeName := range listChangedNames(previous.LoadedPositions, next.LoadedPositions) {
 		change.LoadedPositions = append(change.LoadedPositions, &trackerpb.LoadedPosition{NodeName: nodeName, Position: record.EncodeOptionalPosition(next.LoadedPositions[nodeName])})
@@ -114,7 +114,7 @@ func applyChange(previous State, change *trackerpb.ControllerChange) State {
 	maps.Copy(next.Channels, previous.Channels)
 	for _, encoded := range change.GetChannels() {
 		channel := Channel{HaltClearedPosition: record.DecodePosition(encoded.GetHaltClearedPosition()), RollbackPosition: record.DecodePosition(encoded.GetRollbackPosition())}
-		channel.UnobservedPosition = record.DecodePosition(encoded.GetUnobservedPosition())
+		channel.UnobservedPosition, channel.FailureBackup = record.DecodePosition(encoded.GetUnobservedPosition()), FailureBackup(encoded.GetFailureBackup())
 		channel.LoadedPositions = applyLoadedPositions(previous.Channels[encoded.GetName()].LoadedPositions, encoded.GetLoadedPositions())
 		for _, rollout := range encoded.GetRollouts() {
 			channel.applyRolloutChange(previous.Channels[encoded.GetName()], rollout)
@@ -163,6 +163,7 @@ func EncodeAssignment(channelName string, assignment Assignment) *trackerpb.Assi
 		Channel: channelName, GrantedPosition: record.EncodeOptionalPosition(assignment.GrantedPosition),
 		ConfirmedPosition: record.EncodeOptionalPosition(assignment.ConfirmedPosition), RollbackPosition: record.EncodeOptionalPosition(assignment.RollbackPosition),
 		LoadedPosition: record.EncodeOptionalPosition(assignment.LoadedPosition), UnobservedPosition: record.EncodeOptionalPosition(assignment.UnobservedPosition),
+		FailureBackup: []byte(assignment.FailureBackup),
 	}
 	for _, position := range assignment.BlockedPositions {
 		encoded.BlockedPositions = append(encoded.BlockedPositions, record.EncodeOptionalPosition(position))
@@ -178,6 +179,7 @@ func DecodeAssignments(encoded *trackerpb.Assignments) map[string]Assignment {
 			GrantedPosition:   record.DecodePosition(message.GetGrantedPosition()),
 			ConfirmedPosition: record.DecodePosition(message.GetConfirmedPosition()), RollbackPosition: record.DecodePosition(message.GetRollbackPosition()),
 			LoadedPosition: record.DecodePosition(message.GetLoadedPosition()), UnobservedPosition: record.DecodePosition(message.GetUnobservedPosition()),
+			FailureBackup: FailureBackup(message.GetFailureBackup()),
 		}
 		for _, position := range message.GetBlockedPositions() {
 			assignment.BlockedPositions = append(assignment.BlockedPositions, record.DecodePosition(position))

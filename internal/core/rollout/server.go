@@ -48,6 +48,8 @@ type Report struct {
 	IsConfirmed bool
 	// IsConfirmedWithoutPlan is set if the release had no plan at that time, as after its replacement.
 	IsConfirmedWithoutPlan bool
+	// FailureBackup is the last Assignment.FailureBackup that was not empty.
+	FailureBackup FailureBackup
 	// MaxReloadPercent is the share of the rack that may hold grants. It is 0 on a server without hooks and health check.
 	MaxReloadPercent int
 	// MaxFailureCount is the number of failures that halts the server's rack; 0 never does.

@@ -198,6 +198,7 @@ type Channel struct {
 	RollbackPosition record.Position
 	// UnobservedPosition is Assignment.UnobservedPosition.
 	UnobservedPosition record.Position
+	FailureBackup      FailureBackup
 	// LoadedPositions has, by node name, each Assignment.LoadedPosition that the entries no longer show. It is immutable, and nil if empty.
 	LoadedPositions map[string]record.Position
 	// Rollouts are in ascending order of Position: those of the releases that the record selects, and earlier ones with entries.

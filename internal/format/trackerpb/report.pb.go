@@ -329,8 +329,10 @@ type ChannelDetails struct {
 	SurvivedPosition *recordpb.Position `protobuf:"bytes,24,opt,name=survived_position,json=survivedPosition,proto3" json:"survived_position,omitempty"`
 	// The server subscribes to the channel by a pattern, and not by its name.
 	IsSubscribedByPattern bool `protobuf:"varint,120,opt,name=is_subscribed_by_pattern,json=isSubscribedByPattern,proto3" json:"is_subscribed_by_pattern,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The last Assignment.failure_backup that the server has stored.
+	FailureBackup []byte `protobuf:"bytes,140,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChannelDetails) Reset() {
@@ -550,6 +552,13 @@ func (x *ChannelDetails) GetIsSubscribedByPattern() bool {
 		return x.IsSubscribedByPattern
 	}
 	return false
+}
+
+func (x *ChannelDetails) GetFailureBackup() []byte {
+	if x != nil {
+		return x.FailureBackup
+	}
+	return nil
 }
 
 // ReleaseDetails describes the local copy of one release of a channel.
@@ -991,8 +1000,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xe6\n" +
-	"\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\x8e\v\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -1023,7 +1031,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\vhook_output\x18G \x01(\tR\n" +
 	"hookOutput\x12J\n" +
 	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPosition\x127\n" +
-	"\x18is_subscribed_by_pattern\x18x \x01(\bR\x15isSubscribedByPatternB\x14\n" +
+	"\x18is_subscribed_by_pattern\x18x \x01(\bR\x15isSubscribedByPattern\x12&\n" +
+	"\x0efailure_backup\x18\x8c\x01 \x01(\fR\rfailureBackupB\x14\n" +
 	"\x12_max_hook_failuresJ\x04\b\x14\x10\x18J\x04\b\x19\x10\x1a\"\xdc\x01\n" +
 	"\x0eReleaseDetails\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +

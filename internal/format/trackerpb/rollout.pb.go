@@ -34,8 +34,10 @@ type Assignment struct {
 	RollbackPosition   *recordpb.Position     `protobuf:"bytes,5,opt,name=rollback_position,json=rollbackPosition,proto3" json:"rollback_position,omitempty"`
 	LoadedPosition     *recordpb.Position     `protobuf:"bytes,6,opt,name=loaded_position,json=loadedPosition,proto3" json:"loaded_position,omitempty"`
 	UnobservedPosition *recordpb.Position     `protobuf:"bytes,7,opt,name=unobserved_position,json=unobservedPosition,proto3" json:"unobserved_position,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An encoded FailureBackup, which replaces the server's copy unless it is empty.
+	FailureBackup []byte `protobuf:"bytes,8,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -113,6 +115,13 @@ func (x *Assignment) GetLoadedPosition() *recordpb.Position {
 func (x *Assignment) GetUnobservedPosition() *recordpb.Position {
 	if x != nil {
 		return x.UnobservedPosition
+	}
+	return nil
+}
+
+func (x *Assignment) GetFailureBackup() []byte {
+	if x != nil {
+		return x.FailureBackup
 	}
 	return nil
 }
@@ -619,8 +628,10 @@ type ChannelChange struct {
 	UnobservedPosition  *recordpb.Position     `protobuf:"bytes,5,opt,name=unobserved_position,json=unobservedPosition,proto3" json:"unobserved_position,omitempty"`
 	// Only those that have changed.
 	LoadedPositions []*LoadedPosition `protobuf:"bytes,6,rep,name=loaded_positions,json=loadedPositions,proto3" json:"loaded_positions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An encoded FailureBackup.
+	FailureBackup []byte `protobuf:"bytes,7,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChannelChange) Reset() {
@@ -695,6 +706,77 @@ func (x *ChannelChange) GetLoadedPositions() []*LoadedPosition {
 	return nil
 }
 
+func (x *ChannelChange) GetFailureBackup() []byte {
+	if x != nil {
+		return x.FailureBackup
+	}
+	return nil
+}
+
+// FailureBackup has the definite failures behind the halts of a channel. Every server stores and reports a copy.
+type FailureBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Grows whenever a failure leaves the backup.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A later clear-halt ends the failures.
+	HaltClearedPosition *recordpb.Position `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
+	// Each has only its position and its entries. An entry's cause is empty or "-".
+	Rollouts      []*RolloutChange `protobuf:"bytes,3,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailureBackup) Reset() {
+	*x = FailureBackup{}
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureBackup) ProtoMessage() {}
+
+func (x *FailureBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureBackup.ProtoReflect.Descriptor instead.
+func (*FailureBackup) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FailureBackup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FailureBackup) GetHaltClearedPosition() *recordpb.Position {
+	if x != nil {
+		return x.HaltClearedPosition
+	}
+	return nil
+}
+
+func (x *FailureBackup) GetRollouts() []*RolloutChange {
+	if x != nil {
+		return x.Rollouts
+	}
+	return nil
+}
+
 // ControllerChange is the difference between two states of the controller.
 type ControllerChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +791,7 @@ type ControllerChange struct {
 
 func (x *ControllerChange) Reset() {
 	*x = ControllerChange{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +803,7 @@ func (x *ControllerChange) String() string {
 func (*ControllerChange) ProtoMessage() {}
 
 func (x *ControllerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +816,7 @@ func (x *ControllerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerChange.ProtoReflect.Descriptor instead.
 func (*ControllerChange) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{7}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerChange) GetBaseVersion() uint64 {
@@ -777,7 +859,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +871,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +884,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{8}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerEntry) GetContributorAddress() string {
@@ -831,7 +913,7 @@ type ControllerSnapshot struct {
 
 func (x *ControllerSnapshot) Reset() {
 	*x = ControllerSnapshot{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +925,7 @@ func (x *ControllerSnapshot) String() string {
 func (*ControllerSnapshot) ProtoMessage() {}
 
 func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +938,7 @@ func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSnapshot.ProtoReflect.Descriptor instead.
 func (*ControllerSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{9}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerSnapshot) GetState() *ControllerChange {
@@ -891,7 +973,7 @@ type ControllerFile struct {
 
 func (x *ControllerFile) Reset() {
 	*x = ControllerFile{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +985,7 @@ func (x *ControllerFile) String() string {
 func (*ControllerFile) ProtoMessage() {}
 
 func (x *ControllerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +998,7 @@ func (x *ControllerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerFile.ProtoReflect.Descriptor instead.
 func (*ControllerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{10}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerFile) GetFormatVersion() uint32 {
@@ -950,7 +1032,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1044,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1057,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{11}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayRequest) GetNodeNames() []string {
@@ -1010,7 +1092,7 @@ var File_internal_format_trackerpb_rollout_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/rollout.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xee\x03\n" +
+	"'internal/format/trackerpb/rollout.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\x95\x04\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12J\n" +
@@ -1019,7 +1101,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\x12confirmed_position\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11confirmedPosition\x12J\n" +
 	"\x11rollback_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10rollbackPosition\x12F\n" +
 	"\x0floaded_position\x18\x06 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eloadedPosition\x12N\n" +
-	"\x13unobserved_position\x18\a \x01(\v2\x1d.rackswarm.record.v1.PositionR\x12unobservedPosition\"\x86\x01\n" +
+	"\x13unobserved_position\x18\a \x01(\v2\x1d.rackswarm.record.v1.PositionR\x12unobservedPosition\x12%\n" +
+	"\x0efailure_backup\x18\b \x01(\fR\rfailureBackup\"\x86\x01\n" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
@@ -1067,14 +1150,19 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\"h\n" +
 	"\x0eLoadedPosition\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xa4\x03\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xcb\x03\n" +
 	"\rChannelChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12Q\n" +
 	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12J\n" +
 	"\x11rollback_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10rollbackPosition\x12?\n" +
 	"\brollouts\x18\x04 \x03(\v2#.rackswarm.tracker.v1.RolloutChangeR\brollouts\x12N\n" +
 	"\x13unobserved_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x12unobservedPosition\x12O\n" +
-	"\x10loaded_positions\x18\x06 \x03(\v2$.rackswarm.tracker.v1.LoadedPositionR\x0floadedPositions\"\xd8\x01\n" +
+	"\x10loaded_positions\x18\x06 \x03(\v2$.rackswarm.tracker.v1.LoadedPositionR\x0floadedPositions\x12%\n" +
+	"\x0efailure_backup\x18\a \x01(\fR\rfailureBackup\"\xb9\x01\n" +
+	"\rFailureBackup\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12Q\n" +
+	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12?\n" +
+	"\brollouts\x18\x03 \x03(\v2#.rackswarm.tracker.v1.RolloutChangeR\brollouts\"\xd8\x01\n" +
 	"\x10ControllerChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12F\n" +
@@ -1110,7 +1198,7 @@ func file_internal_format_trackerpb_rollout_proto_rawDescGZIP() []byte {
 	return file_internal_format_trackerpb_rollout_proto_rawDescData
 }
 
-var file_internal_format_trackerpb_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_format_trackerpb_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_format_trackerpb_rollout_proto_goTypes = []any{
 	(*Assignment)(nil),         // 0: rackswarm.tracker.v1.Assignment
 	(*Assignments)(nil),        // 1: rackswarm.tracker.v1.Assignments
@@ -1119,42 +1207,45 @@ var file_internal_format_trackerpb_rollout_proto_goTypes = []any{
 	(*RolloutChange)(nil),      // 4: rackswarm.tracker.v1.RolloutChange
 	(*LoadedPosition)(nil),     // 5: rackswarm.tracker.v1.LoadedPosition
 	(*ChannelChange)(nil),      // 6: rackswarm.tracker.v1.ChannelChange
-	(*ControllerChange)(nil),   // 7: rackswarm.tracker.v1.ControllerChange
-	(*ControllerEntry)(nil),    // 8: rackswarm.tracker.v1.ControllerEntry
-	(*ControllerSnapshot)(nil), // 9: rackswarm.tracker.v1.ControllerSnapshot
-	(*ControllerFile)(nil),     // 10: rackswarm.tracker.v1.ControllerFile
-	(*RelayRequest)(nil),       // 11: rackswarm.tracker.v1.RelayRequest
-	(*recordpb.Position)(nil),  // 12: rackswarm.record.v1.Position
+	(*FailureBackup)(nil),      // 7: rackswarm.tracker.v1.FailureBackup
+	(*ControllerChange)(nil),   // 8: rackswarm.tracker.v1.ControllerChange
+	(*ControllerEntry)(nil),    // 9: rackswarm.tracker.v1.ControllerEntry
+	(*ControllerSnapshot)(nil), // 10: rackswarm.tracker.v1.ControllerSnapshot
+	(*ControllerFile)(nil),     // 11: rackswarm.tracker.v1.ControllerFile
+	(*RelayRequest)(nil),       // 12: rackswarm.tracker.v1.RelayRequest
+	(*recordpb.Position)(nil),  // 13: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_rollout_proto_depIdxs = []int32{
-	12, // 0: rackswarm.tracker.v1.Assignment.blocked_positions:type_name -> rackswarm.record.v1.Position
-	12, // 1: rackswarm.tracker.v1.Assignment.granted_position:type_name -> rackswarm.record.v1.Position
-	12, // 2: rackswarm.tracker.v1.Assignment.confirmed_position:type_name -> rackswarm.record.v1.Position
-	12, // 3: rackswarm.tracker.v1.Assignment.rollback_position:type_name -> rackswarm.record.v1.Position
-	12, // 4: rackswarm.tracker.v1.Assignment.loaded_position:type_name -> rackswarm.record.v1.Position
-	12, // 5: rackswarm.tracker.v1.Assignment.unobserved_position:type_name -> rackswarm.record.v1.Position
+	13, // 0: rackswarm.tracker.v1.Assignment.blocked_positions:type_name -> rackswarm.record.v1.Position
+	13, // 1: rackswarm.tracker.v1.Assignment.granted_position:type_name -> rackswarm.record.v1.Position
+	13, // 2: rackswarm.tracker.v1.Assignment.confirmed_position:type_name -> rackswarm.record.v1.Position
+	13, // 3: rackswarm.tracker.v1.Assignment.rollback_position:type_name -> rackswarm.record.v1.Position
+	13, // 4: rackswarm.tracker.v1.Assignment.loaded_position:type_name -> rackswarm.record.v1.Position
+	13, // 5: rackswarm.tracker.v1.Assignment.unobserved_position:type_name -> rackswarm.record.v1.Position
 	0,  // 6: rackswarm.tracker.v1.Assignments.assignments:type_name -> rackswarm.tracker.v1.Assignment
-	12, // 7: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
-	12, // 8: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
+	13, // 7: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
+	13, // 8: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
 	3,  // 9: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
 	2,  // 10: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
-	12, // 11: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	12, // 12: rackswarm.tracker.v1.LoadedPosition.position:type_name -> rackswarm.record.v1.Position
-	12, // 13: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	12, // 14: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
+	13, // 11: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	13, // 12: rackswarm.tracker.v1.LoadedPosition.position:type_name -> rackswarm.record.v1.Position
+	13, // 13: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	13, // 14: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
 	4,  // 15: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
-	12, // 16: rackswarm.tracker.v1.ChannelChange.unobserved_position:type_name -> rackswarm.record.v1.Position
+	13, // 16: rackswarm.tracker.v1.ChannelChange.unobserved_position:type_name -> rackswarm.record.v1.Position
 	5,  // 17: rackswarm.tracker.v1.ChannelChange.loaded_positions:type_name -> rackswarm.tracker.v1.LoadedPosition
-	12, // 18: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
-	6,  // 19: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
-	7,  // 20: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
-	7,  // 21: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	7,  // 22: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 18: rackswarm.tracker.v1.FailureBackup.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	4,  // 19: rackswarm.tracker.v1.FailureBackup.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
+	13, // 20: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
+	6,  // 21: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
+	8,  // 22: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
+	8,  // 23: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	8,  // 24: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_rollout_proto_init() }
@@ -1168,7 +1259,7 @@ func file_internal_format_trackerpb_rollout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_rollout_proto_rawDesc), len(file_internal_format_trackerpb_rollout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,105 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+)
+
+// findAttemptsAfterLostDisks halts v2, restarts the trackers with disks and the failed servers with empty ones, and returns the other servers that then switch to v2.
+func (w *world) findAttemptsAfterLostDisks(disks []trackerDisk) []string {
+	w.runFor(time.Minute)
+	require.True(w.t, w.findRollout("v2").IsHalted())
+	failedNames := w.listFailedNames("v2")
+	clear(w.defects)
+	w.forgetAttempts()
+	w.restartTrackers(disks)
+	for _, name := range failedNames {
+		w.findServer(name).restartWithEmptyDisk()
+	}
+	w.runFor(quiescenceTime)
+	return slices.DeleteFunc(w.listAttemptedNames("v2"), func(name string) bool { return slices.Contains(failedNames, name) })
+}
+
+func TestHaltOfAFirstReleaseOutlastsLostDisks(t *testing.T) {
+	w := newWorldWithoutRelease(t, 1, nil, 4)
+	w.defects["v2"] = defect{kind: defectFailsHook}
+	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+	require.Empty(t, w.findAttemptsAfterLostDisks(make([]trackerDisk, len(w.trackers))))
+	w.requireCommit(record.ActionClearHalt, w.clearHalt)
+	w.requireSuccess("v2")
+}
+
+func TestHaltOutlastsRestoredTrackersAndEmptiedServers(t *testing.T) {
+	w := newWorld(t, 1, nil, 4)
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-1"}
+	w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Server: "r0-0"}}, {{Server: "r0-1"}}}, BakeDuration: 10 * time.Second})
+	require.Empty(t, w.listFailedNames("v2"))
+	require.Empty(t, w.findAttemptsAfterLostDisks(w.backUpTrackers()))
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.requireSuccess("v2")
+}
+
+func TestHaltOutlastsAServerOnTheFallbackAndThenTheDisksOfTheTrackers(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 1, 1), newRackPlan()
+	plan.RollsBack, w.defects["v2"] = false, defect{kind: defectFailsHook}
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	clear(w.defects)
+	w.servers[0].restartCleanly(time.Second, true)
+	w.waitUntil("the fallback", func() bool { return w.servers[0].servedName == "v1" })
+	w.runFor(time.Second)
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	w.runFor(quiescenceTime)
+	require.Empty(t, w.loadTimes["v2"])
+	require.Equal(t, []string{"r0-0"}, w.listFailedNames("v2"))
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.requireSuccess("v2")
+}
+
+func TestHaltOutlastsRemovedServersAndRepeatedLossesOfTheTrackers(t *testing.T) {
+	for _, kind := range []defectKind{defectFailsHook, defectKillsHost} {
+		w := newWorld(t, 1, nil, 4)
+		w.publishAndSettle("v2", defect{kind: kind})
+		failedNames := w.listFailedNames("v2")
+		clear(w.defects)
+		for _, name := range failedNames {
+			w.findServer(name).removeFromFleet()
+			w.findServer(name).removalCause = membership.RemovalUnknown // Emptied trackers have no tombstone.
+		}
+		for range 2 {
+			w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+			w.runFor(quiescenceTime)
+			require.Empty(t, w.loadTimes["v2"], "defect %d", kind)
+			require.Equal(t, failedNames, w.listFailedNames("v2"), "defect %d", kind)
+		}
+	}
+}
+
+func TestOutdatedBackupRestoresNoFailure(t *testing.T) {
+	for _, action := range []record.Action{record.ActionRetryHook, record.ActionClearHalt} {
+		runWithTrackerFaults(t, []int{2, 2}, func(t *testing.T, w *world, injectFault func()) {
+			t.Helper()
+			plan, outdated := record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 2 * time.Minute}, w.findServer("r1-0")
+			w.defects["v2"], w.servers[0].isEphemeral = defect{kind: defectFailsHook, serverName: "r0-0"}, true
+			w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+			w.waitUntil("the backup", func() bool { return outdated.disk.state.FailureBackup != nil })
+			outdated.stopProcess()
+			clear(w.defects)
+			w.requireCommit(action, map[record.Action]func(*edit){record.ActionRetryHook: retryHooks, record.ActionClearHalt: w.clearHalt}[action])
+			w.runFor(time.Minute)
+			w.servers[0].stopProcess()
+			injectFault()
+			w.runFor(20 * time.Second)
+			outdated.startProcess()
+			require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), action)
+			require.Empty(t, w.listFailedNames("v2"), action)
+		})
+	}
+}
