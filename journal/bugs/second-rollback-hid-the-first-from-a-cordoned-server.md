@@ -2,12 +2,14 @@
 
 **Found by.** A model, as an independent tester.
 
-**How it showed.** A stopped, cordoned server on v2 missed `rollback v1`, `rollback v3` and ten later releases. It kept v2.
+**How it showed.** A stopped, cordoned server on v2 missed `rollback v1`, `rollback v3` and ten later releases. It kept v2. So it did if v3 was activated twice instead.
 
-**Cause.** Beyond its eight past rollouts, the record keeps only the last rollback, and the cordon forbids that one.
+**Cause.** Beyond its eight past rollouts, the record kept only the last rollback, which the cordon forbids. Any repeated release ended even that one, since the record could not say for which release it was undone.
 
-**Open.** No fix was implemented. Keeping the first rollback instead would hide the second from a server on v4. A list needs a new field of the signed record, which every command and recovery must merge.
+**Fix.** The record has `reselections`: the rollbacks that no later one covers, and the repeated releases after them. A server skips a rollback only if its own release was selected again. `replaced_rollback` no longer expires.
 
-**Cost and limits.** `uncordon` ends it.
+**Rejected.** By reasoning: keeping rollbacks among the eight past rollouts, which would displace the outcomes that commands need.
 
-**Tests.** Expected failure, for a repeated release: `TestReplacedRollbackOutlastsTheRepetitionOfAnotherRelease`.
+**Cost and limits.** Up to 32 releases in each channel's record. A server that misses more than 32 rollbacks to ever newer releases keeps its own until `uncordon`. Nodes of the fifth version ignore the field, so they may follow an undone rollback, as they would have if they had been running.
+
+**Tests.** `TestMissedRollbackOutlastsAnyNumberOfLaterReleases`, `TestCordonedServerFollowsTheLastRollbackThatConcernsIt`, `TestRepetitionsDisplaceNoRollback`, `TestCordonedServerFollowsAMissedRollbackAfterAnother`.

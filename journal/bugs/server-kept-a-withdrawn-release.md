@@ -6,12 +6,10 @@
 
 **Cause.** The record dropped the last rollback with any later rollout. The assigned release was the newest, even if it was not downloaded. The backup of the history compared the digest of a variant with that of the whole release.
 
-**Fix.** The rollback expires only if a later rollout repeats an earlier release, which the order of the names shows. A server follows a missed rollback to a release that it holds, until it has the next. The backup is compared by variant, or by name once the record has dropped the release.
+**Fix.** The record [keeps its rollbacks](second-rollback-hid-the-first-from-a-cordoned-server.md). A server follows a missed rollback to a release that it holds, until it has the next. The backup is compared by variant, or by name once the record has dropped the release.
 
-**Cost.** One more reload, and one release in the record. After a repeated release, a server that has missed eight rollouts still keeps its own.
+**Cost.** One more reload, and one release in the record.
 
-**Tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestMissedRollbackPrecedesTheDownloadOfTheNextRelease`, `TestBackupWithAVariantBelongsToTheFleetThatBindsItsName`.
-
-**Expected failure.** `TestReplacedRollbackOutlastsTheRepetitionOfAnotherRelease` shows that the record then drops the rollback.
+**Tests.** `TestMissedRollbackOutlastsAnyNumberOfLaterReleases`, `TestMissedRollbackPrecedesTheDownloadOfTheNextRelease`, `TestBackupWithAVariantBelongsToTheFleetThatBindsItsName`.
 
 **A test that raced with the fix.** `TestServerThatMayActivateTheSelectedReleaseSkipsAReplacedRollback` failed once under load: its server was granted the rollback before it had downloaded v3, which is now right. The test stops the tracker until v3 is sealed, and requires the same hooks.

@@ -6,12 +6,8 @@
 
 **Cause.** `ReplacedRollback` outlasted the entry of `PastRollouts` that undid it. A revert ignored that entry altogether.
 
-**Fix.** The rollback expires when the record drops a later rollout, and a revert skips an undone one.
+**Fix.** The record [keeps the rollout that undid it](second-rollback-hid-the-first-from-a-cordoned-server.md), and a revert skips an undone one.
 
-**Rejected.** By reasoning: keeping such entries. Once its first rollout is dropped, the record cannot tell a repeated release from a new one.
+**Tests.** `TestMissedRollbackOutlastsAnyNumberOfLaterReleases`, `TestRevertSkipsAnUndoneRollback`.
 
-**Cost.** A cordoned server that is down for a rollback and nine more rollouts keeps its release until `uncordon`.
-
-**Tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestRevertSkipsAnUndoneRollback`.
-
-**Successors of deleted tests.** `TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt`, `TestRevertGoesToTheOneFallback`
+**Successors of deleted tests.** `TestMissedRollbackOutlastsAnyNumberOfLaterReleases`, `TestRevertGoesToTheOneFallback`

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -154,4 +155,24 @@ func TestServerWithoutAHistoryFollowsNoReplacedRollback(t *testing.T) {
 	fleet.MustRun("resume")
 	fleet.requireWaitOutcome("succeeded", "activate", "v2")
 	require.Equal(t, []string{"v1", "v2"}, fleet.listHookReleases(agent))
+}
+
+func TestCordonedServerFollowsAMissedRollbackAfterAnother(t *testing.T) {
+	t.Parallel()
+	fleet := startHookedFleet(t, 3)
+	late, source := fleet.Agents[2], fleet.publishRelease("v1", "--wait")
+	fleet.publishRelease("v2", "--wait")
+	fleet.MustRun("cordon", late.Name)
+	late.Stop()
+	fleet.MustRun("rollback", "v1", "--wait")
+	for number := 3; number <= 14; number++ {
+		fleet.MustRun("publish", WriteRelease(t, byte(number), smallSize), "--name", fmt.Sprint("v", number), "--wait")
+		if number == 4 {
+			fleet.MustRun("rollback", "v3", "--wait")
+		}
+	}
+	late.Start()
+	WaitUntil(t, "the server has followed the first rollback", func() bool { return len(fleet.listHookReleases(late)) > 2 })
+	require.Equal(t, []string{"v1", "v2", "v1"}, fleet.listHookReleases(late))
+	late.RequireActive(source)
 }

@@ -29,7 +29,7 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	}
 	if cache.snapshot == nil {
 		channel.AddPastRollout(record.PastRollout{Release: *replaced})
-		channel.ExpireUndoneRollback(previous, o.channel)
+		channel.UpdateReselections(previous, o.channel)
 		return nil
 	}
 	snapshot := *cache.snapshot
@@ -38,7 +38,7 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	past := status.DescribeReplacement(channel.Active)
 	channel.PastRollouts = snapshot.ResolvePastRollouts(o.channel, channel.PastRollouts) // The servers' evidence ends with their processes.
 	channel.AddPastRollout(past)
-	if channel.ExpireUndoneRollback(previous, o.channel); hasNewPlan {
+	if channel.UpdateReselections(previous, o.channel); hasNewPlan {
 		return channel.selectFallback(&snapshot)
 	}
 	return checkRepetition(status, past, previous.GetChannel(o.channel), channel.Active)

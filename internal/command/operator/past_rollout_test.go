@@ -31,28 +31,6 @@ func TestObservationOutlastsOnlyUnrelatedCommands(t *testing.T) {
 	require.True(t, cache.selectRollouts(record.Channel{Active: awaited, Staged: &record.Release{SelectedPosition: later.Position}}))
 }
 
-func TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt(t *testing.T) {
-	const rolloutCount = 3 * record.MaxPastRolloutCount
-	// v1 and v2 precede the rollback to v1. The rollout with repeatedIndex, if any, activates v2 again.
-	for repeatedIndex := 3; repeatedIndex <= rolloutCount; repeatedIndex++ {
-		var fleet record.State
-		var channel record.Channel
-		for index := range rolloutCount {
-			release := record.Release{Name: fmt.Sprint("v", index+1), Position: record.Position{Sequence: uint64(index + 1)}}
-			switch index {
-			case 2:
-				release.Name, release.IsRollback, channel.ReplacedRollback = "v1", true, &release
-			case repeatedIndex:
-				release.Name = "v2"
-			}
-			fleet.Names = fleet.Names.Bind("llm", release)
-			channel.AddPastRollout(record.PastRollout{Release: release, IsGood: true})
-			channel.ExpireUndoneRollback(fleet, "llm")
-		}
-		require.Equal(t, repeatedIndex == rolloutCount, channel.ReplacedRollback != nil, repeatedIndex)
-	}
-}
-
 func TestStaleSnapshotDoesNotClearCanaries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		current, isolated := fixture.NewSnapshot(record.Channel{}), fixture.NewSnapshot(record.Channel{})

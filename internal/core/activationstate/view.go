@@ -186,7 +186,7 @@ func (v *View) listPastReleases() (releases []*record.Release) {
 // isWithdrawn reports whether the last rollback between release and endPosition has selected another release.
 func (v *View) isWithdrawn(release Release, endPosition record.Position) bool {
 	last := release
-	for _, other := range append(v.listPastReleases(), v.Channel.Active, v.Channel.ReplacedRollback) {
+	for _, other := range slices.Concat(v.listPastReleases(), v.Channel.ListEarlierRollbacks(), []*record.Release{v.Channel.Active, v.Channel.ReplacedRollback}) {
 		if other != nil && other.IsRollback && other.Position.Compare(last.Position) > 0 && other.Position.Compare(endPosition) < 0 {
 			last = newRelease(other)
 		}

@@ -116,7 +116,7 @@ func listFallbacks(channel record.Channel) []*record.Release {
 			releases = append(releases, &past.Release)
 		}
 	}
-	return releases
+	return append(releases, channel.ListEarlierRollbacks()...)
 }
 
 // SelectRelease returns the assigned release of member: the newest of ListCandidates that is not blocked. It is nil if that
@@ -132,7 +132,7 @@ func SelectRelease(fleet record.State, channelName string, member topology.Membe
 			return nil
 		case fleet.Limits.IsReleasePaused(release), slices.Contains(assignment.BlockedPositions, release.Position):
 		case report.RunningName == "" && fleet.Limits.IsPaused && release != channel.Active: // That rollback has withdrawn nothing from the server.
-		case isEarlier && (report.RunningName == "" || report.RunningName == release.Name):
+		case isEarlier && (report.RunningName == "" || report.RunningName == release.Name || channel.IsReselectedAfter(report.RunningName, release.Position)):
 		case !fleet.IsBlockedByCordon(member.Name, channelName, report.RunningName, release), channel.IsCanaryRecall(report.RunningPosition, release):
 			return release
 		}

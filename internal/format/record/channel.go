@@ -46,6 +46,9 @@ type Channel struct {
 	// ReplacedRollback is the last rollback, once another release has replaced it as Active. It has withdrawn
 	// every release at a lower position, so it still binds a server that cannot activate a later one.
 	ReplacedRollback *Release
+	// Reselections are the replaced rollouts that have returned to an earlier release, in descending order of position: each rollback
+	// that a server may have missed, and each later activation that undoes one for the servers that have kept its release.
+	Reselections []Release
 	// Publications are those that may still commit, in ascending order of Position.
 	Publications []Publication
 	// Recent holds the last MaxRecentCount releases, newest first.
@@ -81,7 +84,7 @@ func (c Channel) clone() Channel {
 	c.Active, c.Staged, c.Canaries, c.Recent = clonePointer(c.Active), clonePointer(c.Staged), slices.Clone(c.Canaries), slices.Clone(c.Recent)
 	c.Publications, c.HookRetrySelectors = slices.Clone(c.Publications), slices.Clone(c.HookRetrySelectors)
 	c.PastRollouts, c.EarlierHookRetries = slices.Clone(c.PastRollouts), slices.Clone(c.EarlierHookRetries)
-	c.ReplacedRollback = clonePointer(c.ReplacedRollback)
+	c.ReplacedRollback, c.Reselections = clonePointer(c.ReplacedRollback), slices.Clone(c.Reselections)
 	c.EarlierCanaries = slices.Clone(c.EarlierCanaries) // their selectors are immutable
 	for index := range c.Publications {
 		c.Publications[index].Upload = clonePointer(c.Publications[index].Upload)
@@ -130,6 +133,9 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 	for _, retry := range channel.EarlierHookRetries {
 		message.EarlierHookRetries = append(message.EarlierHookRetries, &recordpb.HookRetry{Position: EncodePosition(retry.Position), Server: retry.Server})
 	}
+	for _, release := range channel.Reselections {
+		message.Reselections = append(message.Reselections, EncodeRelease(&release))
+	}
 	for _, release := range channel.Recent {
 		message.Recent = append(message.Recent, EncodeRelease(&release))
 	}
@@ -176,11 +182,15 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 	for _, retry := range message.GetEarlierHookRetries() {
 		channel.EarlierHookRetries = append(channel.EarlierHookRetries, HookRetry{Position: DecodePosition(retry.GetPosition()), Server: retry.GetServer()})
 	}
-	for _, encoded := range message.GetRecent() {
-		if release := decodeRelease(encoded); release != nil {
-			channel.Recent = append(channel.Recent, *release)
+	decodeReleases := func(messages []*recordpb.Release) (releases []Release) {
+		for _, encoded := range messages {
+			if release := decodeRelease(encoded); release != nil {
+				releases = append(releases, *release)
+			}
 		}
+		return releases
 	}
+	channel.Recent, channel.Reselections = decodeReleases(message.GetRecent()), decodeReleases(message.GetReselections())
 	// Before version 3, a channel had one upload, which was never renewed.
 	if upload := decodeRelease(message.GetUploading()); upload != nil && len(channel.Publications) == 0 {
 		channel.Publications = []Publication{{ReleaseName: upload.Name, Position: upload.Position, RenewedPosition: upload.Position, Upload: upload}}
@@ -209,7 +219,7 @@ func (c Channel) validate(recordPosition Position) error {
 	}
 	problems := []error{
 		c.Active.validate(recordPosition), c.Staged.validate(recordPosition), c.ReplacedRollback.validate(recordPosition),
-		validateEarlierCanaries(c.EarlierCanaries, recordPosition), c.Plan.validate(recordPosition),
+		validateEarlierCanaries(c.EarlierCanaries, recordPosition), c.Plan.validate(recordPosition), validateReselections(c.Reselections, recordPosition),
 		validatePastRollouts(c.PastRollouts, recordPosition), validateHookRetries(c.EarlierHookRetries, recordPosition),
 	}
 	for _, release := range c.Recent {

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,24 +20,4 @@ func TestLedgerRefusesARecoveryWithoutTheAuthorityApproval(t *testing.T) {
 		require.ErrorContains(t, err, "has not approved")
 	}
 	knownissue.ExpectFailure(t, "a node adopts a recovery that a tracker would refuse for its missing approval", err == nil)
-}
-
-func TestReplacedRollbackOutlastsTheRepetitionOfAnotherRelease(t *testing.T) {
-	var fleet State
-	var channel Channel
-	// The third rollout is the rollback from v2, which no later one activates again.
-	names := []string{"v1", "v2", "v1", "v3", "v4", "v3"}
-	for index := range MaxPastRolloutCount {
-		names = append(names, fmt.Sprint("v", index+5))
-	}
-	for index, name := range names {
-		release := Release{Name: name, Position: Position{Sequence: uint64(index + 1)}, IsRollback: index == 2}
-		if release.IsRollback {
-			channel.ReplacedRollback = &release
-		}
-		fleet.Names = fleet.Names.Bind(DefaultChannel, release)
-		channel.AddPastRollout(PastRollout{Release: release, IsGood: true})
-		channel.ExpireUndoneRollback(fleet, DefaultChannel)
-	}
-	knownissue.ExpectFailure(t, "the record drops a rollback that a cordoned server may have missed", channel.ReplacedRollback == nil)
 }

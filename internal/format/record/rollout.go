@@ -35,23 +35,6 @@ func (c *Channel) AddPastRollout(past PastRollout) {
 	}
 }
 
-// ExpireUndoneRollback follows AddPastRollout for the channel called channelName in fleet. It drops ReplacedRollback once PastRollouts is
-// full, if a later rollout has repeated an earlier release. No server could tell any more whether that has undone it, once it is dropped.
-func (c *Channel) ExpireUndoneRollback(fleet State, channelName string) {
-	if c.ReplacedRollback == nil || len(c.PastRollouts) < MaxPastRolloutCount {
-		return
-	}
-	for index, past := range c.PastRollouts {
-		isRepeated := func(earlier PastRollout) bool {
-			return !fleet.IsPublishedAfter(channelName, past.Release.Name, earlier.Release.Name)
-		}
-		if past.Release.Position.Compare(c.ReplacedRollback.Position) > 0 && slices.ContainsFunc(c.PastRollouts[index+1:], isRepeated) {
-			c.ReplacedRollback = nil
-			return
-		}
-	}
-}
-
 // HookRetry is one selector of a retry-hook command that a later one has followed.
 type HookRetry struct {
 	Position Position

@@ -42,7 +42,7 @@ func TestResolvedReleaseKeepsItsVariantsThroughEncoding(t *testing.T) {
 func TestResolveVariantsLeavesTheSignedStateUnchanged(t *testing.T) {
 	buildState := func(release Release) State {
 		return State{Channels: map[string]Channel{DefaultChannel: {
-			Active: new(release), Staged: new(release), ReplacedRollback: new(release), Plan: &Plan{Fallback: new(release)}, Recent: []Release{release},
+			Active: new(release), Staged: new(release), ReplacedRollback: new(release), Reselections: []Release{release}, Plan: &Plan{Fallback: new(release)}, Recent: []Release{release},
 			PastRollouts: []PastRollout{{Release: release}}, EarlierCanaries: []EarlierCanary{{Release: release}}, Publications: []Publication{{Upload: new(release)}},
 		}}}
 	}

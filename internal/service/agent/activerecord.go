@@ -22,7 +22,7 @@ func getActiveRecordPath(stateDirectory, channel string) string {
 // findRelease returns a matching committed release of channel in stored, or nil. stored may be nil.
 func findRelease(stored *record.Record, channel string, isMatch func(*record.Release) bool) *record.Release {
 	state := stored.GetState().GetChannel(channel)
-	releases := []*record.Release{state.Active, state.Staged, state.ReplacedRollback}
+	releases := append(state.ListEarlierRollbacks(), state.Active, state.Staged, state.ReplacedRollback)
 	for index := range state.Recent {
 		releases = append(releases, &state.Recent[index])
 	}

@@ -770,7 +770,9 @@ type Channel struct {
 	// Publications without a lease, whose ranks a repetition inherits.
 	InterruptedPublications []*Publication `protobuf:"bytes,19,rep,name=interrupted_publications,json=interruptedPublications,proto3" json:"interrupted_publications,omitempty"`
 	// Since version 5.
-	Plan          *Plan `protobuf:"bytes,20,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan *Plan `protobuf:"bytes,20,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The replaced rollbacks that a server may have missed, and the later activations of earlier releases. In descending order of position.
+	Reselections  []*Release `protobuf:"bytes,21,rep,name=reselections,proto3" json:"reselections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +933,13 @@ func (x *Channel) GetPlan() *Plan {
 	return nil
 }
 
+func (x *Channel) GetReselections() []*Release {
+	if x != nil {
+		return x.Reselections
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
@@ -1000,7 +1009,8 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x13max_failure_percent\x18\x05 \x01(\x05R\x11maxFailurePercent\x128\n" +
 	"\bfallback\x18\x06 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\bfallback\x12\x1d\n" +
 	"\n" +
-	"rolls_back\x18\a \x01(\bR\trollsBack\"\xcc\t\n" +
+	"rolls_back\x18\a \x01(\bR\trollsBack\"\x8e\n" +
+	"\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
@@ -1020,7 +1030,8 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x0frehash_position\x18\x11 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erehashPosition\x12H\n" +
 	"\x10rehash_selectors\x18\x12 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\x0frehashSelectors\x12[\n" +
 	"\x18interrupted_publications\x18\x13 \x03(\v2 .rackswarm.record.v1.PublicationR\x17interruptedPublications\x12-\n" +
-	"\x04plan\x18\x14 \x01(\v2\x19.rackswarm.record.v1.PlanR\x04planJ\x04\b\a\x10\bJ\x04\b\b\x10\tB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\x04plan\x18\x14 \x01(\v2\x19.rackswarm.record.v1.PlanR\x04plan\x12@\n" +
+	"\freselections\x18\x15 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\freselectionsJ\x04\b\a\x10\bJ\x04\b\b\x10\tB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_channel_proto_rawDescOnce sync.Once
@@ -1083,11 +1094,12 @@ var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	1,  // 31: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
 	2,  // 32: rackswarm.record.v1.Channel.interrupted_publications:type_name -> rackswarm.record.v1.Publication
 	7,  // 33: rackswarm.record.v1.Channel.plan:type_name -> rackswarm.record.v1.Plan
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	0,  // 34: rackswarm.record.v1.Channel.reselections:type_name -> rackswarm.record.v1.Release
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }

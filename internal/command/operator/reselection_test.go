@@ -1,0 +1,95 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	controller "rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+)
+
+// buildRollouts returns the state after one good rollout for each of steps, which is a release name, with "<" before it for a rollback.
+// The rollout of steps[index] has the sequence number index+1.
+func buildRollouts(steps []string) record.State {
+	state := record.State{ActionChannel: record.DefaultChannel, Channels: map[string]record.Channel{}, CordonedNames: []string{"cordoned"}}
+	for _, step := range steps {
+		previous, channel := state.Clone(), &channelEdit{Channel: state.GetChannel(record.DefaultChannel), next: &state}
+		state.Position.Sequence++
+		name, isRollback := strings.CutPrefix(step, "<")
+		replaced := channel.Active
+		if channel.replaceActive(record.Release{Name: name, IsRollback: isRollback}); replaced != nil {
+			channel.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: true})
+			channel.UpdateReselections(previous, record.DefaultChannel)
+		}
+		state.Channels[record.DefaultChannel] = channel.Channel
+	}
+	return state
+}
+
+// selectCordonedRelease returns the release that a cordoned server runs if it has missed every step after steps[runningIndex].
+func selectCordonedRelease(steps []string, runningIndex int) string {
+	report := controller.Report{RunningName: strings.TrimPrefix(steps[runningIndex], "<"), RunningPosition: record.Position{Sequence: uint64(runningIndex + 1)}}
+	selected := controller.SelectRelease(buildRollouts(steps), record.DefaultChannel, topology.Member{Name: "cordoned"}, report, controller.Assignment{})
+	return cmp.Or(selected, &record.Release{Name: report.RunningName}).Name
+}
+
+func TestMissedRollbackOutlastsAnyNumberOfLaterReleases(t *testing.T) {
+	for history, expected := range map[string]string{
+		"v1 v2 <v1":               "v1",
+		"v1 v2 <v1 v3 v4 v3":      "v1",
+		"v1 v2 <v1 v3 v4 <v3":     "v1",
+		"v1 v2 <v1 v2":            "v2",
+		"v1 v2 <v1 v3 v2":         "v2",
+		"v1 v2 <v1 <v2":           "v2",
+		"v1 v2 <v1 v2 <v1":        "v1",
+		"v1 v2 <v1 v2 v3 v4 <v3":  "v2",
+		"v1 v2 v3 <v2 v4 v5 <v4":  "v2",
+		"v1 v2 v3 <v2 v4 <v1 <v4": "v1",
+	} {
+		steps := strings.Fields(history)
+		for laterCount := range 3 * record.MaxPastRolloutCount {
+			require.Equal(t, expected, selectCordonedRelease(steps, 1), "%s and %d releases", history, laterCount)
+			steps = append(steps, fmt.Sprint("later", laterCount))
+		}
+	}
+}
+
+func TestCordonedServerFollowsTheLastRollbackThatConcernsIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		steps, numbers, releaseCount := []string{"v1"}, []int{1}, 1
+		for range rapid.IntRange(1, record.MaxReselectionCount).Draw(t, "count") {
+			number, prefix := releaseCount+1, ""
+			if rapid.Bool().Draw(t, "isRollback") {
+				number, prefix = rapid.IntRange(1, releaseCount).Draw(t, "target"), "<"
+			}
+			steps, numbers, releaseCount = append(steps, fmt.Sprint(prefix, "v", number)), append(numbers, number), max(releaseCount, number)
+		}
+		runningIndex := rapid.IntRange(0, len(steps)-1).Draw(t, "runningIndex")
+		expected := numbers[runningIndex]
+		for _, number := range numbers[runningIndex:] {
+			if number <= numbers[runningIndex] {
+				expected = number
+			}
+		}
+		require.Equal(t, fmt.Sprint("v", expected), selectCordonedRelease(steps, runningIndex), steps)
+	})
+}
+
+func TestRepetitionsDisplaceNoRollback(t *testing.T) {
+	var releases []string
+	for index := range 2 * record.MaxReselectionCount {
+		releases = append(releases, fmt.Sprint("later", index))
+	}
+	steps := []string{"v1", "v2", "<v1"}
+	for _, name := range releases {
+		steps = append(steps, name, name)
+	}
+	require.Len(t, buildRollouts(steps).GetChannel(record.DefaultChannel).Reselections, record.MaxReselectionCount)
+	require.Equal(t, "v1", selectCordonedRelease(steps, 1))
+}
