@@ -6,7 +6,7 @@
 
 **Cause.** The gap for rollouts depended only on whether the tracker's own log was empty.
 
-**Fix.** A command that no log has, and that precedes the tracker's start, gets the gap unless it is the single last record of the tracker's own disk, whose events the stored controller state implies. A tracker that does not lead records such commands only once every member has answered. A leader never takes a command of its own term for an old one, so an operator's slow clock adds no gap. A later tester restored a backup from the middle of a rollout, after which only a `retry-hook` was missing, so any such command now gets the gap while a rollout has no result (`TestGapFollowsAnyRestoredCommandDuringARollout`).
+**Fix.** A command that no log has, and that precedes the tracker's start, gets the gap if the tracker's log is empty or restored. [Checkpoints](restore-lost-a-failure-without-a-gap.md) reveal the other losses. A tracker that does not lead records such commands only once every member has answered. A leader never takes a command of its own term for an old one, so an operator's slow clock adds no gap. A later tester restored a backup from the middle of a rollout, after which only a `retry-hook` was missing, so any such command now gets the gap while a rollout has no result (`TestGapFollowsAnyRestoredCommandDuringARollout`).
 
 **Rejected.** To defer the leader's gap until every member has answered: events would be missing without a gap for as long as one is down.
 

@@ -1,13 +1,11 @@
-# Killed trackers with intact disks log a false gap
+# Killed trackers with intact disks logged a false gap
 
 **Found by.** A model, as an independent tester.
 
 **How it showed.** Every tracker was killed while a `rollback` committed, and `events` gained a `gap`.
 
-**Cause.** Probably `isRestored`, which takes a record that was only pending at the start for a restored one.
+**Cause.** The recorder inferred a restore from the commands that lacked events, and a record that was only pending at the start looked like a restored one.
 
-**Fix.** None; this is **open**, and no fix was attempted. The recorder does not know what was pending, and excusing every single command would hide a restore.
+**Fix.** Such commands cause a gap only on a tracker whose log is empty, or whose directory is from a backup. A [checkpoint on the nodes](restore-lost-a-failure-without-a-gap.md) reveals every other loss.
 
-**Cost and limits.** No event is lost.
-
-**Tests.** `TestCrashOfEveryTrackerDuringACommitCausesNoGap` is an expected failure. It shows the decision, not the crash.
+**Tests.** `TestCrashOfEveryTrackerDuringACommitCausesNoGap` was an expected failure. Real processes logged no gap in 40 such kills, of one tracker and of three.

@@ -15,11 +15,14 @@ import (
 	"rackswarm/internal/format/credentials"
 )
 
+// votersSummary is the summary of the record that completes a change of voters.
+const votersSummary = "replace-voters"
+
 // summarizeEvents returns the action or the type of each event, with its release and its nodes.
-// It omits the changes of voters, which depend on when each tracker has reached a node.
 func summarizeEvents(listed []*events.Event) (summaries []string) {
 	for _, event := range listed {
 		if event.Detail == events.DetailVotersReplaced {
+			summaries = append(summaries, votersSummary)
 			continue
 		}
 		text := cmp.Or(string(event.Action), string(event.Type)) + " " + event.Release + " " + strings.Join(event.NodeNames, ",")
@@ -121,6 +124,20 @@ func TestEventsListRolloutsAndTheGapAfterTheLossOfEveryLog(t *testing.T) {
 	fleet.waitForEvent("gap")
 }
 
+func TestChangeOfVotersHasOneEvent(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.MustRun("pause")
+	fleet.StartAgent("ams", "r2")
+	fleet.StartAgent("ams", "r3")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("resume")
+	fleet.MustRun("cordon", "agent-1")
+	fleet.MustRun("uncordon", "agent-1")
+	expected := []string{"form-group", "pause", "resume", votersSummary, "cordon agent-1", "uncordon agent-1"}
+	require.Equal(t, expected, summarizeEvents(fleet.waitForEvent("uncordon agent-1")))
+}
+
 // startEventFleet returns a group of three trackers, which receive trackerArgs, after its first command.
 func startEventFleet(t *testing.T, trackerArgs ...string) *Fleet {
 	t.Helper()
@@ -154,8 +171,30 @@ func (f *Fleet) waitForLeadingTracker() (leader *Node) {
 	return leader
 }
 
+// removeOptionalSummary removes the first optional that follows command, unless the record of another command is between them.
+func removeOptionalSummary(summaries []string, command, optional string) []string {
+	for index := slices.Index(summaries, command) + 1; index > 0 && index < len(summaries); index++ {
+		if summaries[index] == optional {
+			return slices.Delete(summaries, index, index+1)
+		} else if !strings.HasPrefix(summaries[index], "rollout_") && !strings.HasPrefix(summaries[index], "step_") {
+			break
+		}
+	}
+	return summaries
+}
+
 func TestEventsFollowNeitherLosesNorRepeatsAcrossTheLossOfTheLeader(t *testing.T) {
 	t.Parallel()
+	for name, awaitsAnswer := range map[string]bool{"after the answer to deploy": true, "at the first step": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			followAcrossLeaderLoss(t, awaitsAnswer)
+		})
+	}
+}
+
+func followAcrossLeaderLoss(t *testing.T, awaitsAnswer bool) {
+	t.Helper()
 	fleet, gate := startEventFleet(t), newGateFile(t)
 	fleet.waitForEvent("rollout_succeeded v1")
 	fleet.StartAgent("ams", "r2", "--activation-hook", `if [ "$1" = v2 ]; then `+gate.buildWait()+`; fi`)
@@ -163,7 +202,9 @@ func TestEventsFollowNeitherLosesNorRepeatsAcrossTheLossOfTheLeader(t *testing.T
 	follower := fleet.StartCommand("events", "--follow", "--json")
 	deploy := fleet.StartCommand("deploy", WriteRelease(t, 2, smallSize), "--name", "v2", "--step", "server=agent-2", "--bake", "0s")
 	waitForEventLine(t, &follower.stdout, "step_started v2")
-	deploy.WaitForStderr("step 1 of 2") // Without its tracker's answer, the command would commit a second record.
+	if awaitsAnswer {
+		deploy.WaitForStderr("step 1 of 2")
+	}
 
 	leader := fleet.waitForLeadingTracker()
 	leader.Kill()
@@ -176,11 +217,20 @@ func TestEventsFollowNeitherLosesNorRepeatsAcrossTheLossOfTheLeader(t *testing.T
 	fleet.MustRun("pause")
 
 	followed := waitForEventLine(t, &follower.stdout, "pause")
+	actual := summarizeEvents(followed)
+	if !awaitsAnswer { // Without its tracker's answer, the command commits a second record.
+		actual = removeOptionalSummary(actual, "deploy v2", "confirm")
+	}
+	for _, command := range []string{"publish v1", "deploy v2", "pause"} { // Which one changes the voters depends on when each tracker has reached a node.
+		actual = removeOptionalSummary(actual, command, votersSummary)
+	}
 	require.Equal(t, []string{
 		"form-group", "publish v1", "rollout_started v1", "rollout_succeeded v1",
 		"deploy v2", "rollout_started v2", "step_started v2", "step_started v2", "rollout_succeeded v2", "pause",
-	}, summarizeEvents(followed))
+	}, actual)
 	emptied := *fleet
 	emptied.Trackers = []*Node{leader}
-	require.Equal(t, listEventIDs(followed), listEventIDs(emptied.waitForEvent("pause")))
+	restored := emptied.waitForEvent("pause")
+	pauseIndex := slices.Index(summarizeEvents(followed), "pause")
+	require.Equal(t, listEventIDs(followed[:pauseIndex+1]), listEventIDs(restored[:slices.Index(summarizeEvents(restored), "pause")+1]))
 }

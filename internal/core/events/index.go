@@ -25,7 +25,7 @@ type Index struct {
 	ids             map[string]bool
 	commandSuffixes map[string]bool
 	rollouts        map[rolloutKey]rolloutSummary
-	newest          *Event
+	oldest, newest  *Event
 }
 
 // NewIndex returns the Index of no event.
@@ -39,6 +39,9 @@ func (x *Index) HasEvent(id string) bool { return x.ids[id] }
 // IsEmpty reports whether no event has been added.
 func (x *Index) IsEmpty() bool { return x.newest == nil }
 
+// GetOldest returns the first event by CompareEvents, or nil.
+func (x *Index) GetOldest() *Event { return x.oldest }
+
 // AddEvent does nothing if x has an event with the same ID.
 func (x *Index) AddEvent(event *Event) (isNew bool) {
 	if x.ids[event.ID] {
@@ -46,6 +49,9 @@ func (x *Index) AddEvent(event *Event) (isNew bool) {
 	}
 	if x.ids[event.ID] = true; x.newest == nil || CompareEvents(event, x.newest) > 0 {
 		x.newest = event
+	}
+	if x.oldest == nil || CompareEvents(event, x.oldest) < 0 {
+		x.oldest = event
 	}
 	key := rolloutKey{event.Channel, event.Position}
 	summary := x.rollouts[key]

@@ -461,8 +461,10 @@ type Hello struct {
 	// The node reads TrackerMessage.record_patch.
 	AcceptsPatches              bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
 	AcceptsCompressedMembership bool `protobuf:"varint,70,opt,name=accepts_compressed_membership,json=acceptsCompressedMembership,proto3" json:"accepts_compressed_membership,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The highest Settings.event_checkpoint that the node has had from a working group of its history.
+	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -570,6 +572,13 @@ func (x *Hello) GetAcceptsCompressedMembership() bool {
 		return x.AcceptsCompressedMembership
 	}
 	return false
+}
+
+func (x *Hello) GetEventCheckpoint() int64 {
+	if x != nil {
+		return x.EventCheckpoint
+	}
+	return 0
 }
 
 // NodeMessage travels from a node to a tracker. An absent field is unchanged,
@@ -774,9 +783,11 @@ type Settings struct {
 	// The tracker can commit records.
 	IsGroupWorking bool `protobuf:"varint,30,opt,name=is_group_working,json=isGroupWorking,proto3" json:"is_group_working,omitempty"`
 	// Random, and constant for the life of the tracker's process.
-	ProcessId     uint64 `protobuf:"fixed64,31,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId uint64 `protobuf:"fixed64,31,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The recorded_at, in Unix microseconds, of the newest event of a rollout that a majority of the trackers has saved.
+	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -861,6 +872,13 @@ func (x *Settings) GetIsGroupWorking() bool {
 func (x *Settings) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Settings) GetEventCheckpoint() int64 {
+	if x != nil {
+		return x.EventCheckpoint
 	}
 	return 0
 }
@@ -1242,8 +1260,10 @@ type PeerFile struct {
 	Topology      *Topology              `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The node's --tracker addresses.
 	TrackerAddresses []string `protobuf:"bytes,4,rep,name=tracker_addresses,json=trackerAddresses,proto3" json:"tracker_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in Hello.
+	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerFile) Reset() {
@@ -1302,6 +1322,13 @@ func (x *PeerFile) GetTrackerAddresses() []string {
 		return x.TrackerAddresses
 	}
 	return nil
+}
+
+func (x *PeerFile) GetEventCheckpoint() int64 {
+	if x != nil {
+		return x.EventCheckpoint
+	}
+	return 0
 }
 
 // LastReport is the last status that a tracker received from a node.
@@ -1487,7 +1514,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12J\n" +
-	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\x80\x04\n" +
+	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\xab\x04\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1500,7 +1527,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\ris_continuous\x18\x1e \x01(\bR\fisContinuous\x120\n" +
 	"\x14replaced_process_ids\x18\x1f \x03(\x06R\x12replacedProcessIds\x12'\n" +
 	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
-	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembershipJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xc6\x04\n" +
+	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembership\x12)\n" +
+	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpointJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xc6\x04\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1517,7 +1545,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0edetails_change\x18< \x01(\v2#.rackswarm.tracker.v1.DetailsChangeR\rdetailsChange\"q\n" +
 	"\rDetailsChange\x127\n" +
 	"\adetails\x18\x01 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12'\n" +
-	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xec\x02\n" +
+	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\x97\x03\n" +
 	"\bSettings\x12@\n" +
 	"\x1creport_interval_milliseconds\x18\x01 \x01(\rR\x1areportIntervalMilliseconds\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -1528,7 +1556,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12(\n" +
 	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x1f \x01(\x06R\tprocessId\"\xb4\x04\n" +
+	"process_id\x18\x1f \x01(\x06R\tprocessId\x12)\n" +
+	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\"\xb4\x04\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +
@@ -1559,14 +1588,15 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REMOVED\x10\x01\x12\x18\n" +
 	"\x14OUTCOME_UNKNOWN_NAME\x10\x02\x12\x1b\n" +
-	"\x17OUTCOME_STILL_REPORTING\x10\x03\"\xdc\x01\n" +
+	"\x17OUTCOME_STILL_REPORTING\x10\x03\"\x87\x02\n" +
 	"\bPeerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
 	"membership\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12+\n" +
-	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\"\x95\x01\n" +
+	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12)\n" +
+	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\"\x95\x01\n" +
 	"\n" +
 	"LastReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +

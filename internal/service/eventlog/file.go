@@ -53,6 +53,7 @@ func openLog(directory string, maxSizeBytes int, logger *slog.Logger) (*Log, err
 	log := &Log{
 		path: filepath.Join(directory, fileName), id: rand.Text(), maxSizeBytes: maxSizeBytes,
 		saveRequests: wakeup.NewSignal(), deliveryRequests: wakeup.NewSignal(), index: events.NewIndex(), isDelivered: map[string]bool{},
+		checkpoints: map[int64]bool{},
 	}
 	content, err := durable.ReadReplaceableFile(log.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -66,7 +67,7 @@ func openLog(directory string, maxSizeBytes int, logger *slog.Logger) (*Log, err
 	if damagedCount > 0 {
 		logger.Warn("event log has damaged lines; the other trackers may restore them", "path", log.path, "line_count", damagedCount)
 	}
-	log.savedCount, log.needsRewrite = len(log.entries), damagedCount > 0 || len(content) == 0
+	log.savedCount, log.savedCheckpoint, log.needsRewrite = len(log.entries), log.newestCheckpoint, damagedCount > 0 || len(content) == 0
 	return log, err
 }
 
@@ -107,7 +108,7 @@ func (l *Log) runSaver(ctx context.Context, logger *slog.Logger) {
 // saveEntries returns once the entries are durable. Its calls must not overlap.
 func (l *Log) saveEntries() (err error) {
 	l.mutex.Lock()
-	entries, savedCount, needsRewrite, expired := l.entries, l.savedCount, l.needsRewrite, l.expired
+	entries, savedCount, needsRewrite, expired, checkpoint := l.entries, l.savedCount, l.needsRewrite, l.expired, l.newestCheckpoint
 	l.savedCount, l.needsRewrite = len(entries), needsRewrite && len(entries) == 0
 	l.mutex.Unlock()
 	switch {
@@ -117,10 +118,12 @@ func (l *Log) saveEntries() (err error) {
 	case savedCount < len(entries):
 		err = appendToFile(l.path, appendLines(nil, entries[savedCount:]))
 	}
-	if err != nil {
-		l.mutex.Lock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err == nil {
+		l.savedCheckpoint = checkpoint
+	} else {
 		l.needsRewrite = true // The file may end in a partial line.
-		l.mutex.Unlock()
 	}
 	return err
 }

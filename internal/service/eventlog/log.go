@@ -6,6 +6,7 @@
 package eventlog
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +53,12 @@ type Log struct {
 	expired       expiry
 	savedCount    int  // of entries
 	needsRewrite  bool // the file is not a prefix of entries
+
+	// checkpoints holds those of the rollout events that the log has been given. newestCheckpoint is the highest in entries, and savedCheckpoint in the file.
+	checkpoints                       map[int64]bool
+	newestCheckpoint, savedCheckpoint int64
+	// gapCheckpoint is the time of the newest recorded gap, and missingCheckpoint the highest from a node that the log has lacked.
+	gapCheckpoint, missingCheckpoint int64
 }
 
 // recordEvents appends the new events among those that listEvents derives from the log.
@@ -59,8 +66,10 @@ func (l *Log) recordEvents(listEvents func(index *events.Index, expiredPosition 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, event := range listEvents(l.index, l.expired.Position) {
-		l.index.LinkEvent(event, time.Now())
-		l.addEntry(entry{Event: event})
+		if !l.index.HasEvent(event.ID) {
+			l.index.LinkEvent(event, time.Now())
+			l.addEntry(entry{Event: event})
+		}
 	}
 	l.expireEntries()
 }
@@ -79,8 +88,14 @@ func (l *Log) mergeEntries(entries ...entry) {
 
 // addEntry requires l.mutex.
 func (l *Log) addEntry(added entry) {
+	if added.Event != nil {
+		l.indexCheckpoint(added.Event)
+	}
 	switch {
 	case added.Event != nil && l.index.AddEvent(added.Event):
+		if checkpoint := added.Event.RecordedAt.UnixMicro(); l.checkpoints[checkpoint] {
+			l.newestCheckpoint = max(l.newestCheckpoint, checkpoint)
+		}
 		l.deliveryRequests.Notify()
 	case added.Event == nil && l.index.HasEvent(added.DeliveredID) && !l.isDelivered[added.DeliveredID]:
 		l.isDelivered[added.DeliveredID] = true
@@ -107,6 +122,7 @@ func (l *Log) expireEntries() {
 		}
 	}
 	l.entries, l.sizeBytes, l.index, l.isDelivered, l.deliveryIndex, l.needsRewrite = nil, 0, events.NewIndex(), map[string]bool{}, 0, true
+	maps.DeleteFunc(l.checkpoints, func(checkpoint int64, _ bool) bool { return checkpoint <= l.expired.RecordedAt.UnixMicro() })
 	for _, retained := range kept {
 		l.addEntry(retained) // It drops the deliveries of expired events, so a Cursor may repeat entries, but skips none.
 	}

@@ -34,6 +34,8 @@ type Page struct {
 	HasMore bool    `json:"has_more"`
 	// HasWebhook is set if the tracker has a webhook, unless it cannot copy new events, or its deliveries have failed for takeoverTimeout.
 	HasWebhook bool `json:"has_webhook"`
+	// SavedCheckpoint is the RecordedAt, in Unix microseconds, of the newest event of a rollout in the tracker's file.
+	SavedCheckpoint int64 `json:"saved_checkpoint,omitempty"`
 }
 
 // ListEvents returns the events of p.
@@ -57,7 +59,7 @@ func (l *Log) readPage(cursor Cursor) Page {
 	for sizeBytes := 0; end < len(l.entries) && sizeBytes < targetPageSize; end++ {
 		sizeBytes += l.entries[end].sizeBytes
 	}
-	return Page{Entries: l.entries[start:end], Next: Cursor{LogID: l.id, Index: l.firstIndex + end}, HasMore: end < len(l.entries)}
+	return Page{Entries: l.entries[start:end], Next: Cursor{LogID: l.id, Index: l.firstIndex + end}, HasMore: end < len(l.entries), SavedCheckpoint: l.savedCheckpoint}
 }
 
 // ServeHTTP serves Path.

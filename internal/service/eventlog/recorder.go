@@ -30,6 +30,8 @@ type recorder struct {
 	pendingSince time.Time
 	// impliedIDs are those of the events that the previous view implied, or nil in the first view of a leader.
 	impliedIDs map[string]bool
+	// lossSince is the last time at which recordLoss had no checkpoint to examine.
+	lossSince time.Time
 }
 
 // runRecorder derives events from the ledger and from the queued views until ctx is cancelled.
@@ -40,6 +42,7 @@ func (s *Service) runRecorder(ctx context.Context) {
 		changed := s.config.Ledger.WatchChanges()
 		if len(s.views) == 0 { // A queued view may precede the newest command.
 			r.recordCommands(ctx, s.config.Ledger.GetNewest())
+			r.recordLoss(ctx)
 		}
 		select {
 		case view := <-s.views:
@@ -65,6 +68,7 @@ func (r *recorder) recordView(ctx context.Context, view consensus.ControllerView
 		r.copyEntries(ctx)
 	}
 	if r.recordCommands(ctx, view.Newest); view.IsCurrent {
+		r.recordLoss(ctx)
 		r.log.recordEvents(r.listRolloutEvents)
 	}
 }
@@ -124,7 +128,7 @@ func (r *recorder) selectDueCommands(commands []*events.Event, index *events.Ind
 	if (hasGap || !r.isLeader()) && time.Since(r.pendingSince) < recordTimeout {
 		return nil
 	}
-	isRestored := r.isRestored(commands, index.IsEmpty())
+	isRestored := r.isRestored(commands[0], index.IsEmpty())
 	if isRestored && !r.isLeader() && !r.hasReachedMembers.Load() {
 		return nil // A gap cannot be withdrawn, and a member that has not answered may have the events.
 	}
@@ -134,12 +138,9 @@ func (r *recorder) selectDueCommands(commands []*events.Event, index *events.Ind
 	return commands
 }
 
-// isRestored reports whether commands, which no log has, were committed before this process started, and the events of their rollouts may be lost.
-// After a crash between a commit and its event, the controller's stored state still implies those of that one command.
-func (r *recorder) isRestored(commands []*events.Event, isLogEmpty bool) bool {
-	first := commands[0]
-	if !first.CreatedAt.Before(r.startedAt) || r.isLeader() && first.Position.Compare(r.termPosition) > 0 { // The operator's clock may be behind.
-		return false
-	}
-	return isLogEmpty || len(commands) > 1 || first.Position.Compare(r.startPosition) > 0
+// isRestored reports whether command, which no log has, was committed before this process started on an empty or restored disk.
+// It reveals a loss of which no node has a checkpoint, such as one in a fleet of an earlier version.
+func (r *recorder) isRestored(command *events.Event, isLogEmpty bool) bool {
+	isOfThisTerm := r.isLeader() && command.Position.Compare(r.termPosition) > 0 // The operator's clock may be behind.
+	return (isLogEmpty || r.config.IsRestored) && command.CreatedAt.Before(r.startedAt) && !isOfThisTerm
 }

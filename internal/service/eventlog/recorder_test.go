@@ -8,26 +8,25 @@ import (
 
 	"rackswarm/internal/core/events"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestGapFollowsOnlyCommandsWhoseRolloutsNoLogCanHave(t *testing.T) {
 	startedAt := time.Now().Add(-time.Minute)
 	newPosition := func(sequence uint64) record.Position { return record.Position{Generation: 1, Sequence: sequence} }
 	for name, test := range map[string]struct {
-		startSequence, termSequence uint64 // termSequence is zero on a follower
-		hasReachedMembers           bool
-		expectedCount               int // the command, and then its gap
+		termSequence                  uint64 // zero on a follower
+		isRestored, hasReachedMembers bool
+		expectedCount                 int // the command, and then its gap
 	}{
-		"crash before the event":    {startSequence: 5, termSequence: 5, expectedCount: 1},
-		"restored leader":           {startSequence: 4, termSequence: 5, expectedCount: 2},
-		"clock of the operator":     {startSequence: 4, termSequence: 4, expectedCount: 1},
-		"another member is silent":  {startSequence: 4},
-		"every member has answered": {startSequence: 4, hasReachedMembers: true, expectedCount: 2},
+		"crash before the event":    {termSequence: 5, expectedCount: 1},
+		"restored leader":           {isRestored: true, termSequence: 5, expectedCount: 2},
+		"clock of the operator":     {isRestored: true, termSequence: 4, expectedCount: 1},
+		"another member is silent":  {isRestored: true},
+		"every member has answered": {isRestored: true, hasReachedMembers: true, expectedCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			command := &events.Event{ID: "1", Release: "v1", Position: newPosition(5), CreatedAt: startedAt.Add(-time.Second)}
-			r := &recorder{Service: &Service{startedAt: startedAt, startPosition: newPosition(test.startSequence)}, pendingID: command.ID, pendingSince: startedAt}
+			r := &recorder{Service: &Service{startedAt: startedAt, config: Config{IsRestored: test.isRestored}}, pendingID: command.ID, pendingSince: startedAt}
 			if r.hasReachedMembers.Store(test.hasReachedMembers); test.termSequence > 0 {
 				r.view.LeaderSince, r.termPosition = startedAt, newPosition(test.termSequence)
 			}
@@ -52,21 +51,14 @@ func TestGapFollowsARestoredCommandThatEndsAFailure(t *testing.T) {
 	}
 }
 
-func TestGapFollowsARestoreThatLosesNoCommand(t *testing.T) {
-	index := events.NewIndex()
-	index.AddEvent(&events.Event{ID: "start", Type: events.TypeRolloutStarted})
-	r := &recorder{Service: &Service{startedAt: time.Now()}}
-	knownissue.ExpectFailure(t, "only a restored command causes a gap", len(r.selectDueCommands(nil, index)) == 0)
-}
-
 func TestRestartWithTwoStoredCommandsWithoutEventsCausesNoGap(t *testing.T) {
 	startedAt, position := time.Now().Add(-time.Minute), record.Position{Generation: 1, Sequence: 5}
 	index := events.NewIndex()
 	index.AddEvent(&events.Event{ID: "start", Type: events.TypeRolloutStarted})
-	r := &recorder{Service: &Service{startedAt: startedAt, startPosition: position}, pendingID: "1", pendingSince: startedAt, termPosition: position}
+	r := &recorder{Service: &Service{startedAt: startedAt}, pendingID: "1", pendingSince: startedAt, termPosition: position}
 	r.view.LeaderSince = startedAt
 	commands := []*events.Event{{ID: "1", Position: record.Position{Generation: 1, Sequence: 4}}, {ID: "2", Position: position}}
-	knownissue.ExpectFailure(t, "a new leader takes two commands without events for a restore", len(r.selectDueCommands(commands, index)) > len(commands))
+	require.Len(t, r.selectDueCommands(commands, index), len(commands))
 }
 
 func TestCrashOfEveryTrackerDuringACommitCausesNoGap(t *testing.T) {
@@ -74,8 +66,8 @@ func TestCrashOfEveryTrackerDuringACommitCausesNoGap(t *testing.T) {
 	index := events.NewIndex()
 	index.AddEvent(&events.Event{ID: "0"})
 	// The record at position was only pending when this tracker started.
-	r := &recorder{Service: &Service{startedAt: startedAt, startPosition: record.Position{Generation: 1, Sequence: 4}}, pendingID: "1", pendingSince: startedAt, termPosition: position}
+	r := &recorder{Service: &Service{startedAt: startedAt}, pendingID: "1", pendingSince: startedAt, termPosition: position}
 	r.view.LeaderSince = startedAt
 	due := r.selectDueCommands([]*events.Event{{ID: "1", Release: "v1", Position: position}}, index)
-	knownissue.ExpectFailure(t, "a record that was pending at a crash counts as restored", len(due) > 1)
+	require.Len(t, due, 1)
 }

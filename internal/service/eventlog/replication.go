@@ -3,6 +3,7 @@ package eventlog
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,30 +24,33 @@ func (s *Service) runReplication(ctx context.Context) {
 	}
 }
 
-// copyEntries adds the entries of every member that answers, and then updates s.isSender, s.hasReachedMembers and s.isCutOff.
-func (s *Service) copyEntries(ctx context.Context) {
+// copyEntries adds the entries of every member that answers, and then updates s.isSender, s.hasReachedMembers, s.isCutOff and s.checkpoint.
+func (s *Service) copyEntries(ctx context.Context) (hasReachedMajority bool) {
 	s.copyMutex.Lock()
 	defer s.copyMutex.Unlock()
 	members := s.config.ListMembers()
-	cursors, hasWebhook, errs := make([]Cursor, len(members)), make([]bool, len(members)), make([]error, len(members))
+	pages, errs := make([]Page, len(members)), make([]error, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
-		if !member.IsSelf {
-			calls.Go(func() {
-				cursors[index], hasWebhook[index], errs[index] = s.copyFromMember(ctx, member.Address, s.cursors[member.Address])
-			})
+		if member.IsSelf {
+			pages[index] = s.log.readPage(Cursor{LogID: s.log.id, Index: math.MaxInt})
+		} else {
+			calls.Go(func() { pages[index], errs[index] = s.copyFromMember(ctx, member.Address, s.cursors[member.Address]) })
 		}
 	}
 	calls.Wait()
 	s.cursors = map[string]Cursor{}
+	savedCheckpoints := make([]int64, len(members))
 	for index, member := range members {
-		s.cursors[member.Address] = cursors[index]
+		s.cursors[member.Address], savedCheckpoints[index] = pages[index].Next, pages[index].SavedCheckpoint
 	}
+	s.updateCheckpoint(savedCheckpoints)
 	ownIndex := slices.IndexFunc(members, func(member consensus.Member) bool { return member.IsSelf })
-	s.isSender.Store(ownIndex >= 0 && !slices.Contains(hasWebhook[:ownIndex], true))
+	s.isSender.Store(ownIndex >= 0 && !slices.ContainsFunc(pages[:ownIndex], func(page Page) bool { return page.HasWebhook }))
 	s.hasReachedMembers.Store(len(members) > 0 && cmp.Or(errs...) == nil)
 	s.isCutOff.Store(isCutOff(members, errs))
 	s.log.deliveryRequests.Notify()
+	return ownIndex >= 0 && !s.isCutOff.Load()
 }
 
 // isCutOff reports whether the calls to the leader, or to half of members, have failed with errs. New events then may not arrive.
@@ -62,16 +66,16 @@ func isCutOff(members []consensus.Member, errs []error) bool {
 	return false
 }
 
-// copyFromMember copies the log at address from cursor on.
-func (s *Service) copyFromMember(ctx context.Context, address string, cursor Cursor) (next Cursor, hasWebhook bool, err error) {
+// copyFromMember copies the log at address from cursor on, and returns its last page. After an error, that has only Next.
+func (s *Service) copyFromMember(ctx context.Context, address string, cursor Cursor) (Page, error) {
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := FetchPage(pageContext, s.dialer, address, cursor)
 		if cancel(); err != nil {
-			return cursor, false, err
+			return Page{Next: cursor}, err
 		}
 		if s.log.mergeEntries(page.Entries...); !page.HasMore {
-			return page.Next, page.HasWebhook, nil
+			return page, nil
 		}
 		cursor = page.Next
 	}

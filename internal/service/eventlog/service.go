@@ -23,7 +23,11 @@ type Config struct {
 	Ledger         *record.Ledger
 	ListMembers    func() []consensus.Member // in ascending order of address
 	Webhook        *Webhook                  // may be nil
-	Logger         *slog.Logger
+	// IsRestored is set if StateDirectory is from a backup.
+	IsRestored bool
+	// OnCheckpoint is called after the result of GetCheckpoint has changed. It must not block.
+	OnCheckpoint func()
+	Logger       *slog.Logger
 }
 
 // Service is the part of one tracker in the audit log.
@@ -33,8 +37,8 @@ type Service struct {
 	dialer    *transport.Dialer
 	views     chan consensus.ControllerView
 	startedAt time.Time
-	// startPosition is that of the ledger's newest record at startedAt.
-	startPosition record.Position
+	// checkpoint is the result of GetCheckpoint.
+	checkpoint atomic.Int64
 	// isSender is set while no member that precedes this one answers with Page.HasWebhook.
 	isSender atomic.Bool
 	// failingSince is the start of the first failed delivery since the last successful one, or nil.
@@ -54,10 +58,7 @@ func NewService(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Service{
-		config: config, log: log, views: make(chan consensus.ControllerView, maxQueuedViewCount),
-		startedAt: time.Now(), startPosition: config.Ledger.GetNewest().GetState().Position,
-	}, nil
+	return &Service{config: config, log: log, views: make(chan consensus.ControllerView, maxQueuedViewCount), startedAt: time.Now()}, nil
 }
 
 // Run records, copies, saves and delivers events until ctx is cancelled.

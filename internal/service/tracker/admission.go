@@ -115,6 +115,9 @@ func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bo
 	candidate.node.witness.hasLostDisk = candidate.node.witness.hasLostDisk || candidate.hello.GetHasLostDisk()
 	candidate.node.witness.hasStaleDisk, candidate.node.witness.isContinuous = candidate.hello.GetHasStaleDisk(), candidate.hello.GetIsContinuous()
 	candidate.node.witness.hasConnected, candidate.node.witness.hasClosedSession = true, false
+	if !relation.isConflict() {
+		t.events.ObserveCheckpoint(candidate.hello.GetEventCheckpoint())
+	}
 	t.resolveDigest(candidate)
 	t.updateWitness(candidate)
 	t.reconcileNode(candidate.node, now)

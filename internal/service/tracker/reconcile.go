@@ -216,7 +216,7 @@ func (t *Tracker) updateSettings(isCaughtUp bool) {
 	settings := &trackerpb.Settings{
 		ReportIntervalMilliseconds: uint32(t.computeReportInterval().Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology, ProbeNumber: t.observation.probeNumber,
 		IsLedgerEmpty: !t.confirmation.hasRecord, IsGroupWorking: isCaughtUp && t.group.GetView().WriteError == nil,
-		ProcessId: t.group.GetProcessID(),
+		ProcessId: t.group.GetProcessID(), EventCheckpoint: t.events.GetCheckpoint(),
 	}
 	if !proto.Equal(settings, t.settings) {
 		t.settings, t.unconfirmedSettings = settings, proto.CloneOf(settings)

@@ -159,12 +159,16 @@ func New(config Config) (*Tracker, error) {
 		return nil, err
 	}
 	tracker.group, tracker.witnessProbe.sentAt = group, time.Now() // every report is later than this
-	tracker.updateSettings(false)
 	tracker.events, err = eventlog.NewService(eventlog.Config{
 		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger, Webhook: config.Webhook, Logger: config.Logger,
 		ListMembers: func() []consensus.Member { return group.GetView().Members },
+		IsRestored:  tracker.continuity.HasStartedStale, OnCheckpoint: tracker.reconcileRequests.Notify,
 	})
-	return tracker, err
+	if err != nil {
+		return nil, err
+	}
+	tracker.updateSettings(false)
+	return tracker, nil
 }
 
 // Register mounts the node stream and the operator API on server.

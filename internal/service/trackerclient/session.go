@@ -94,6 +94,8 @@ type Session struct {
 	// awaitsFirstRecord is set until dropUncertainPeers has seen a record, and isTableReset if that has emptied table.
 	awaitsFirstRecord, isTableReset bool
 	emptyNodeCount                  int // see CountEmptyNodes
+	// eventCheckpoint is that field of trackerpb.Hello.
+	eventCheckpoint int64
 }
 
 // NewSession validates config.Self and loads the persisted peer list.
@@ -128,7 +130,9 @@ func NewSession(config Config) (*Session, error) {
 	if err := errors.Join(err, session.table.Merge(file.GetMembership())); err != nil {
 		config.Logger.Warn("peer list is damaged; it will be restored from a tracker", "error", err)
 	}
-	session.topology = file.GetTopology()
+	if session.topology = file.GetTopology(); !session.awaitsFirstRecord {
+		session.eventCheckpoint = file.GetEventCheckpoint()
+	}
 	return session, nil
 }
 
@@ -267,6 +271,17 @@ func (s *Session) CountEmptyNodes() int {
 	return s.emptyNodeCount
 }
 
+// raiseEventCheckpoint stores checkpoint if it is above s.eventCheckpoint, and returns the higher one.
+func (s *Session) raiseEventCheckpoint(checkpoint int64) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if checkpoint > s.eventCheckpoint {
+		s.eventCheckpoint = checkpoint
+		s.saveRequests.Notify()
+	}
+	return s.eventCheckpoint
+}
+
 // publishFleet requires s.mutex.
 func (s *Session) publishFleet() {
 	peers := slices.DeleteFunc(s.table.ListMembers(), func(member topology.Member) bool { return member.Name == s.self.Name })
@@ -298,6 +313,7 @@ func (s *Session) savePeers() {
 	defer s.saveMutex.Unlock()
 	s.mutex.Lock()
 	file := &trackerpb.PeerFile{FormatVersion: trackerpb.FileFormatVersion, Membership: s.table.ListChanges(0), Topology: s.topology, TrackerAddresses: s.config.Addresses}
+	file.EventCheckpoint = s.eventCheckpoint
 	s.mutex.Unlock()
 	err := trackerpb.WriteFile(s.getPeerFilePath(), file)
 	if err != nil && !s.isSaveFailing {

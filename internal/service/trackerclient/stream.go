@@ -189,7 +189,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			HasStaleDisk:   c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(),
 			IsContinuous:   wakeup.IsClosed(c.session.groupConfirmed) && !c.session.WasSuspended() && ledger.GetStoreError() == nil,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
-			AcceptsCompressedMembership: true, ReplacedProcessIds: c.processIDs[:max(0, len(c.processIDs)-1)],
+			AcceptsCompressedMembership: true, ReplacedProcessIds: c.processIDs[:max(0, len(c.processIDs)-1)], EventCheckpoint: c.session.raiseEventCheckpoint(0),
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
@@ -303,6 +303,7 @@ func (c *connection) checkCaughtUp() {
 		if c.session.markCaughtUp(); c.settings.GetIsGroupWorking() && !c.settings.GetIsLedgerEmpty() {
 			c.session.markGroupConfirmed()
 			c.session.suspension.markConfirmed()
+			c.session.raiseEventCheckpoint(c.settings.GetEventCheckpoint())
 		}
 	}
 }
