@@ -17,11 +17,14 @@ func TestHangingHookOfACordonedServerFreesItsSlot(t *testing.T) {
 	w.defects["v2"] = defect{kind: defectHangsHook}
 	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
 	w.waitUntil("a first server", func() bool { return len(w.attempts["v2"]) == 1 })
-	w.runFor(20 * time.Second)
+	w.runFor(time.Minute)
 	hangingNames := w.listAttemptedNames("v2")
 	require.Len(t, hangingNames, 1)
 	w.requireCommit(record.ActionCordon, w.cordonServers(hangingNames...))
-	require.True(t, w.runUntil(5*time.Second, func() bool {
+	require.True(t, w.runUntil(time.Second, func() bool {
+		return slices.ContainsFunc(w.servers, func(s *server) bool { return s.config.Self.Name != hangingNames[0] && s.machine.Attempt.NeedsGrant })
+	}))
+	require.True(t, w.runUntil(4*time.Second, func() bool {
 		return slices.ContainsFunc(w.listAttemptedNames("v2"), func(name string) bool { return name != hangingNames[0] })
 	}))
 }
@@ -47,7 +50,8 @@ func TestSilenceTowardsOneTrackerIsNoFailure(t *testing.T) {
 }
 
 func TestRollingActivationNeedsNoTracker(t *testing.T) {
-	w := newWorld(t, 1, nil, 8)
+	w := newWorld(t, 1, nil, 8) // The world checks the rack's limit at each switch.
+	w.servers[0].killProcess()
 	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
 	w.waitUntil("a first server", func() bool { return len(w.attempts["v2"]) == 1 })
 	for _, member := range w.trackers {
@@ -55,7 +59,7 @@ func TestRollingActivationNeedsNoTracker(t *testing.T) {
 	}
 	w.runFor(quiescenceTime)
 	require.NotEmpty(t, w.loadTimes["v2"], "the granted activation finishes")
-	knownissue.ExpectFailure(t, "servers with hooks do not activate without a tracker", len(w.loadTimes["v2"]) < len(w.servers))
+	knownissue.ExpectFailure(t, "servers with hooks do not activate without a tracker", len(w.loadTimes["v2"]) < len(w.servers)-1)
 }
 
 func TestRolloutResumesAfterOnePowerLoss(t *testing.T) {
@@ -66,8 +70,19 @@ func TestRolloutResumesAfterOnePowerLoss(t *testing.T) {
 		w.findServer(name).killProcess()
 		w.schedule(rebootTime, w.findServer(name).startProcess)
 	}
-	w.runFor(quiescenceTime)
-	knownissue.ExpectFailure(t, "one power loss halts a good release until clear-halt or retry-hook", w.findRollout("v2").IsHalted() && len(w.loadTimes["v2"]) < len(w.servers))
+	w.runFor(rebootTime)
+	maxConcurrentCount := 0
+	isComplete := w.runUntil(quiescenceTime, func() bool {
+		activating := slices.DeleteFunc(slices.Clone(w.servers), func(s *server) bool { return s.isDown || !s.machine.Attempt.NeedsGrant })
+		maxConcurrentCount = max(maxConcurrentCount, len(activating))
+		return len(w.loadTimes["v2"]) == len(w.servers)
+	})
+	if isComplete {
+		require.Equal(t, 3, maxConcurrentCount)
+	} else {
+		require.True(t, w.findRollout("v2").IsHalted(), "a rollout without a halt must finish")
+	}
+	knownissue.ExpectFailure(t, "one power loss halts a good release until clear-halt or retry-hook", !isComplete)
 }
 
 func TestReleaseThatCrashesHostsLateSparesMostOfTheRack(t *testing.T) {

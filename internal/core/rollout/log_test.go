@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/test/knownissue"
 )
 
 // newLargeFleet returns a record with a new release, and 10,000 servers in racks of 40 that request it.
@@ -30,10 +31,12 @@ func TestOneEntryGrantsEveryRack(t *testing.T) {
 	fleet, servers := newLargeFleet()
 	var log Log
 	var grantCounts []int
+	var entrySize int
 	// The last entry records the success, which exempts each server's observation from halts.
 	for _, maxSizeKiB := range []int{256, 256, 256, 256, 256, 320} {
 		entry := log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0)
-		require.Less(t, proto.Size(entry), maxSizeKiB<<10)
+		entrySize = proto.Size(entry)
+		require.Less(t, entrySize, maxSizeKiB<<10)
 		log = log.ApplyEntry(entry)
 		require.Equal(t, log, DecodeLog(EncodeLog(log)))
 		require.Nil(t, log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0), "the same input changes nothing")
@@ -54,6 +57,9 @@ func TestOneEntryGrantsEveryRack(t *testing.T) {
 		expected.Entries[server.Name] = Entry{Phase: PhaseObserved, IsExempt: true, Location: server.Location}
 	}
 	require.Equal(t, []*Rollout{expected}, log.State.Channels["llm"].Rollouts)
+	t.Run("entry of the success", func(t *testing.T) {
+		knownissue.ExpectFailure(t, fmt.Sprintf("the entry has %d KiB, expected under 256", entrySize>>10), entrySize >= 256<<10)
+	})
 }
 
 func TestLogStartsFromTheNewestContribution(t *testing.T) {
