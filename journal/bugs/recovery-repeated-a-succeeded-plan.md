@@ -10,4 +10,4 @@
 
 **Cost and limits.** None.
 
-**Tests.** `TestMovedPlanKeepsItsSuccess`.
+**Tests.** `TestMovedPlanKeepsItsSuccess`, and with real processes `TestCrashAfterARecoveryRollsNoSucceededPlanBack`.

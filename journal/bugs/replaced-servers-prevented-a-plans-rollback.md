@@ -8,6 +8,8 @@
 
 **Fix.** Both use `countDepartures`. Each server that is late for the bake, or has joined during the plan, replaces one departed server.
 
-**Cost and limits.** Only the leader's memory holds the join of a server that is not late. After a change of leader its predecessor counts again, and a step without a healthy server then waits.
+**A bug of that fix.** Only the leader's memory held the join, so the plan stalled again after a change of leader. The entry now stores it.
 
-**Tests.** `TestPlanFailsOnTheReplacementsOfItsStep`.
+**Cost and limits.** A leader that has not seen a server join takes it for a replacement if it has no release at its grant, except in a channel's first release.
+
+**Tests.** `TestPlanFailsOnTheReplacementsOfItsStep`, `TestPlanFailsOnEarlyReplacementsAfterAChangeOfLeader`.

@@ -6,8 +6,8 @@
 
 **Cause.** `hasLostRelease` took them for canaries that had lost their disks, since it compared only the release name.
 
-**Fix.** A load no longer counts once a rollback to another release has followed it.
+**Fix.** A load no longer counts once another release has become active after it. The first fix covered only a rollback, so the same happened after a later `publish`.
 
-**Cost and limits.** Only a rollback that the record still lists withdraws the load. A later `publish` or `activate` does not.
+**Cost and limits.** None.
 
-**Test.** `TestReturningNameAwaitsItsStepAfterARollback` failed before the fix.
+**Tests.** `TestReturningNameAwaitsItsStepAfterARollback` and `TestReturningNameAwaitsItsStepAfterALaterRelease` failed before their fixes. The simulation had exempted every such server from its checks of a step. It now exempts only an emptied canary, and only from the order.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** A step still needs one healthy server with a whole bake, so it waits if only failed servers remain.
 
-**Tests.** `TestScaleInBesideAToleratedFailureStallsNoPlan`.
+**Tests.** `TestScaleInBesideAToleratedFailureStallsNoPlan`, `TestScaleInBesideAToleratedFailureStallsNoPlanAfterAChangeOfLeader`.

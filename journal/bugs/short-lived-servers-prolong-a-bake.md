@@ -1,4 +1,4 @@
-# Short-lived servers prolong a bake (open)
+# Short-lived servers prolong a bake
 
 **Found by.** A model, as an independent tester of an earlier fix, which had caused it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `expectsAddedServer` accepts servers that have joined during the plan, and each exit extends the wait by `LossTimeout`.
 
-**Why it is open.** No fix was tried. Ignoring those servers would let a step whose servers are all replaced pass without a bake.
+**Fix.** A step waits for such replacements only until more of them have left than it had other servers. It does not wait for one that has left before its grant.
 
-**Test.** `TestShortLivedServersProlongNoBake`, an expected failure.
+**Not chosen.** Ignoring all of them. A step whose servers are replaced once would then pass without a bake.
+
+**Cost and limits.** After that turnover, the step ends without a whole bake on a server that it adds, as it does if all of them leave.
+
+**Tests.** `TestShortLivedServersProlongNoBake`, `TestShortLivedReplacementsProlongNoBake`, `TestShortLivedServerEndsNoBakeOfARestartingOne`.

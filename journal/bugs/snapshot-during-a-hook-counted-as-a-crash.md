@@ -8,8 +8,6 @@
 
 **Fix.** The agent applies that crash only once the controller has answered. If the controller saw the hook succeed, the disk counts as restored.
 
-**Cost.** After a crash in a hook, the revert waits for the trackers' leader. If the trackers have lost their disks, a snapshot still counts as a crash.
+**Cost.** After a crash in a hook, the revert waits for the trackers' leader. If the trackers have lost their disks, no node can tell the two apart. The event then counts against the release, and the server repeats the hook instead of reverting. A real crash therefore happens twice before the revert.
 
-**Tests.** `TestSnapshotDuringAHookIsNoCrash`.
-
-**Expected failure.** `TestSnapshotDuringAHookIsNoCrashAfterTheTrackersAreEmptied`.
+**Tests.** `TestSnapshotDuringAHookIsNoCrash`, `TestSnapshotDuringAHookIsNoCrashAfterTheTrackersAreEmptied`, `TestCrashInAHookRevertsAfterTheTrackersAreEmptied`.

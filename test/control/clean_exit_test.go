@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -70,7 +71,9 @@ func TestScaleInOfTheAddedServersStallsNoPlan(t *testing.T) {
 	w.deployUntilBaking(newRackPlan())
 	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
 	w.servers[1].stopProcess()
+	exitTime := w.now
 	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+	require.InDelta(t, rollout.LossTimeout, w.now-exitTime, float64(time.Second), "the step waits for a replacement")
 }
 
 func TestShrinkingStepKeepsItsFailureTolerated(t *testing.T) {
@@ -86,8 +89,14 @@ func TestShrinkingStepKeepsItsFailureTolerated(t *testing.T) {
 		plan.MaxFailureCount, w.defects["v2"] = 1, defect{kind: defectFailsHook, serverName: "r0-0"}
 		w.deployUntilBaking(plan)
 		shrinkStep(w)
-		w.runFor(quiescenceTime)
-		require.NotEqual(t, rollout.ResultRolledBack, w.findRollout("v2").Result, name)
+		if strings.HasPrefix(name, "healthy") { // No server of the step can finish a bake until another joins it.
+			w.runFor(quiescenceTime)
+			require.False(t, w.findRollout("v2").HasHalt(), name)
+			require.Equal(t, 1, w.findRollout("v2").MissingCount, name)
+			require.False(t, w.attempts["v2"][w.servers[2]] || w.attempts["v2"][w.servers[3]], name)
+			w.addServer("r0", 2, nil)
+		}
+		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), name)
 	}
 }
 

@@ -16,7 +16,8 @@ import (
 type history struct {
 	releaseNames []string
 	plans        map[string]*record.Plan
-	deployTimes  map[string]time.Duration // of the first plan
+	// canaryReleases has the staged release to which a server has last switched, until another release becomes active.
+	canaryReleases map[*server]string
 	// attempts has the servers that have switched to each release since the last forgetAttempts.
 	attempts map[string]map[*server]bool
 	// loadTimes has the end of each server's first successful hook.
@@ -27,7 +28,7 @@ type history struct {
 
 func newHistory() history {
 	return history{
-		plans: map[string]*record.Plan{}, deployTimes: map[string]time.Duration{}, attempts: map[string]map[*server]bool{},
+		plans: map[string]*record.Plan{}, canaryReleases: map[*server]string{}, attempts: map[string]map[*server]bool{},
 		loadTimes: map[string]map[*server]time.Duration{}, states: map[uint64]rollout.State{}, wasCordoned: map[string]bool{},
 	}
 }
@@ -79,6 +80,11 @@ func (w *world) checkAction(source *server, action activationstate.Action) {
 		w.attempts[name] = map[*server]bool{}
 	}
 	w.attempts[name][source] = true
+	if staged := source.disk.newest.GetState().GetChannel(channelName).Staged; staged != nil && staged.Position == action.Release.Position {
+		w.canaryReleases[source] = name
+	} else if w.canaryReleases[source] != name {
+		delete(w.canaryReleases, source)
+	}
 	if action.Release.IsRollback {
 		return
 	}
@@ -105,8 +111,7 @@ func (w *world) checkAction(source *server, action activationstate.Action) {
 // checkStep requires that a server of each earlier step, if possible one that the step adds, has loaded the release at least the bake duration ago.
 func (w *world) checkStep(source *server, releaseName string) {
 	plan := w.plans[releaseName]
-	isEmptiedCanary := source.machine.Current.Name == "" && w.loadTimes[releaseName][source] > 0 && w.loadTimes[releaseName][source] < w.deployTimes[releaseName]
-	if plan == nil || isEmptiedCanary { // An earlier canary returns to its release before its step.
+	if plan == nil {
 		return
 	}
 	stepIndex := plan.FindStepIndex(source.config.Self)
@@ -114,6 +119,9 @@ func (w *world) checkStep(source *server, releaseName string) {
 	isRetried := w.defects[releaseName].kind == defectCrashesOnce && w.committed.State.GetChannel(channelName).HookRetryPosition.Compare(plan.ReleasePosition) > 0
 	if found := w.defects[releaseName]; found.kind != defectNone && !isRetried && found.serverName == "" && found.delay < plan.BakeDuration/2 {
 		require.Zero(w.t, stepIndex, "at %s, the bad release %s reaches %s", w.now, releaseName, source.config.Self.Name)
+	}
+	if source.machine.Current.Name == "" && w.canaryReleases[source] == releaseName && w.loadTimes[releaseName][source] > 0 {
+		return // An emptied canary returns to its release before its step.
 	}
 	for earlierIndex := range stepIndex {
 		isAdded := func(other *server) bool { return plan.FindStepIndex(other.config.Self) == earlierIndex }

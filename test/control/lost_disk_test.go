@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
@@ -62,7 +63,6 @@ func TestEmptiedCanaryReturnsToTheReleaseOfItsPlan(t *testing.T) {
 	w.waitUntil("the canary", func() bool { return canary.servedName == "v2" })
 	w.runFor(time.Second)
 	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Server: "r0-0"}}}, BakeDuration: time.Hour}))
-	delete(w.plans, "v2") // The canary precedes its step.
 	canary.stopProcess()
 	w.runFor(time.Second)
 	canary.restartWithEmptyDisk()
@@ -187,4 +187,66 @@ func TestReturningNameAwaitsItsStepAfterARollback(t *testing.T) {
 	w.servers[0].restartWithEmptyDisk()
 	w.runFor(time.Minute)
 	require.Equal(t, "v1", w.servers[0].machine.Current.Name)
+}
+
+func TestReturningNameAwaitsItsStepAfterALaterRelease(t *testing.T) {
+	for _, wasCanary := range []bool{false, true} {
+		w := newWorld(t, 1, nil, 2, 1)
+		if wasCanary {
+			w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-0"}))
+		} else {
+			w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+		}
+		w.runFor(time.Minute)
+		require.Equal(t, "v2", w.servers[0].servedName)
+		w.servers[0].isEphemeral = true
+		w.servers[0].stopProcess()
+		w.requireCommit(record.ActionPublish, w.publishRelease("v3"))
+		w.requireSuccess("v3")
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Server: "r1-0"}}}, BakeDuration: time.Hour}))
+		w.runFor(10 * time.Second)
+		w.servers[0].restartWithEmptyDisk()
+		w.runFor(time.Minute)
+		require.Equal(t, "v3", w.servers[0].machine.Current.Name, "canary: %t", wasCanary)
+	}
+}
+
+func TestSnapshotDuringAHookIsNoCrashAfterTheTrackersAreEmptied(t *testing.T) {
+	for _, emptiesTrackers := range []bool{false, true} {
+		w := newWorld(t, 1, func(config *activationstate.Config) { config.RevertsOnFailure = true }, 1, 1, 1)
+		restored := w.servers[0]
+		w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+		w.waitUntil("the hook", func() bool { return restored.machine.Current.Name == "v2" })
+		snapshot := restored.disk
+		w.requireSuccess("v2")
+		restored.killProcess()
+		if emptiesTrackers {
+			w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+		}
+		restored.disk = snapshot
+		restored.startProcess()
+		w.runFor(quiescenceTime)
+		require.Equal(t, []string{"v2", "v2"}, []string{restored.machine.Current.Name, restored.servedName})
+	}
+}
+
+func TestCrashInAHookRevertsAfterTheTrackersAreEmptied(t *testing.T) {
+	for emptiesAfterCrash, expectedCrashCount := range map[bool]int{false: 1, true: 2} {
+		w := newWorld(t, 1, func(config *activationstate.Config) { config.RevertsOnFailure = true }, 1, 1)
+		crashing, crashCount := w.servers[0], 0
+		w.defects["v2"], crashing.verifiedAt[computeDigest("v2")] = defect{kind: defectKillsHost}, w.now+30*time.Second
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: time.Minute}))
+		if emptiesAfterCrash {
+			w.waitUntil("the crash", func() bool { return crashing.isDown })
+		}
+		w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+		for crashCount <= expectedCrashCount && w.runUntil(quiescenceTime, func() bool { return crashing.isDown }) {
+			crashCount++
+			crashing.startProcess()
+		}
+		require.Equal(t, expectedCrashCount, crashCount)
+		require.Equal(t, "v1", crashing.servedName)
+		require.Equal(t, []string{"r0-0"}, w.listAttemptedNames("v2"))
+		require.True(t, w.findRollout("v2").IsHalted())
+	}
 }

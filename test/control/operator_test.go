@@ -1,9 +1,9 @@
 package control
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -67,6 +67,7 @@ func (w *world) replaceActive(next *edit, release *record.Release) {
 		isWithdrawn := release.IsRollback && release.Name != replaced.Name
 		next.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: observed != nil && observed.Result == rollout.ResultSucceeded && !isWithdrawn})
 	}
+	maps.DeleteFunc(w.canaryReleases, func(_ *server, name string) bool { return name != release.Name })
 	next.Active, next.Plan, next.Staged, next.Canaries = release, nil, nil, nil
 }
 
@@ -86,7 +87,7 @@ func (w *world) deployRelease(name string, plan record.Plan) func(*edit) {
 	return func(next *edit) {
 		w.publishRelease(name)(next)
 		plan.ReleasePosition, plan.Fallback = next.fleet.Position, rollout.GetFallback(next.Channel)
-		next.Plan, w.plans[name], w.deployTimes[name] = &plan, &plan, cmp.Or(w.deployTimes[name], w.now)
+		next.Plan, w.plans[name] = &plan, &plan
 	}
 }
 

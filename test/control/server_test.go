@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"rackswarm/internal/core/activationstate"
@@ -21,7 +23,7 @@ type defect struct {
 	kind defectKind
 	// delay separates a successful hook from a later crash or degradation.
 	delay time.Duration
-	// serverName, if set, is the only server with the defect.
+	// serverName, if set, has the only servers with the defect, separated by commas.
 	serverName string
 }
 
@@ -46,6 +48,7 @@ type server struct {
 	// removalCause is that of isRemoved. joinPosition is that of the newest record at the first start.
 	removalCause membership.RemovalCause
 	joinPosition record.Position
+	joinedAt     time.Duration
 	// removalPosition is as in rollout.Server.
 	removalPosition record.Position
 	expireAfter     time.Duration // 0 never expires
@@ -201,7 +204,7 @@ func (s *server) startAction(action activationstate.Action) {
 }
 
 func (s *server) findDefect(releaseName string) defect {
-	if found := s.world.defects[releaseName]; found.serverName == "" || found.serverName == s.config.Self.Name {
+	if found := s.world.defects[releaseName]; found.serverName == "" || slices.Contains(strings.Split(found.serverName, ","), s.config.Self.Name) {
 		return found
 	}
 	return defect{}

@@ -149,10 +149,10 @@ func TestToleratedFailuresHaltNoFallbackOfTheNextPlan(t *testing.T) {
 	w := newWorld(t, 1, nil, 2, 6)
 	late := w.findServer("r1-5")
 	late.stopProcess()
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r1-0,r1-1"}
 	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second, MaxFailureCount: 2}))
-	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
-	w.findServer("r1-0").servedName, w.findServer("r1-1").servedName = "", ""
 	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+	require.Equal(t, []string{"r1-0", "r1-1"}, w.listFailedNames("v2"))
 	w.requireCommit(record.ActionDeploy, w.deployRelease("v3", newRackPlan()))
 	late.startProcess()
 	w.runFor(time.Minute)
@@ -205,16 +205,4 @@ func TestRestoredTrackersKeepTheHaltOfALaterStep(t *testing.T) {
 	for _, serverCount := range []int{1, 3} {
 		require.False(t, spreadsAfterRestore(t, serverCount), "servers in step 2: %d", serverCount)
 	}
-}
-
-func TestShortLivedServersProlongNoBake(t *testing.T) {
-	w := newWorld(t, 1, nil, 1)
-	w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second})
-	for index := range 12 {
-		added := w.addServer("r1", index, nil)
-		added.isEphemeral = true
-		w.runFor(15 * time.Second)
-		added.stopProcess()
-	}
-	knownissue.ExpectFailure(t, "short-lived servers prolong the last bake", w.findRollout("v2").Result == rollout.ResultNone)
 }

@@ -147,10 +147,14 @@ func (t *tracker) listServers(listeningTime time.Duration) (servers []rollout.Se
 			source.removalPosition = t.newest.GetState().Position
 		}
 		isRetained := source.removalCause >= membership.RemovalDeparted && last.startCount > 0 && now-last.receivedAt < rollout.LossTimeout
+		var joinPosition record.Position
+		if source.joinedAt >= now-listeningTime+rollout.SilenceTimeout { // A leader knows only the joins that it has seen.
+			joinPosition = source.joinPosition
+		}
 		if !source.isRemoved || isRetained {
 			servers = append(servers, rollout.Server{
 				Member: source.config.Self, Report: last.report, HasReport: hasReport, HasDeparted: last.hasDeparted,
-				HasLeft: source.isRemoved && source.removalCause == membership.RemovalDeparted, JoinPosition: source.joinPosition,
+				HasLeft: source.isRemoved && source.removalCause == membership.RemovalDeparted, JoinPosition: joinPosition,
 				FollowsCleanExit: last.followsCleanExit, RemovalPosition: source.removalPosition,
 				IsReachable: last.isOpen && now-last.receivedAt < sessionTimeout,
 				SilentTime:  silentTime, HealthyTime: last.receivedAt - last.healthySince, RequestTime: now - last.awaitedSince,

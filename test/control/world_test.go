@@ -87,7 +87,7 @@ func (w *world) makeEphemeral(expireAfter time.Duration) {
 }
 
 func (w *world) addServer(rack string, index int, configure func(*activationstate.Config)) *server {
-	added := &server{world: w, joinPosition: w.committed.GetState().Position, config: activationstate.Config{
+	added := &server{world: w, joinPosition: w.committed.GetState().Position, joinedAt: w.now, config: activationstate.Config{
 		Self: topology.Member{Name: fmt.Sprint(rack, "-", index), Location: topology.Location{Site: "ams", Rack: rack}}, Channel: channelName,
 		HasActivationHook: true, HasPreActivationHook: true, HasHealthCheck: true, HealthFailureThreshold: 1,
 		MaxReloadPercent: 25, MaxFailureCount: 2, RetainedCount: 2,

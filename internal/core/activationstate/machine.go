@@ -85,18 +85,19 @@ func Start(config Config, stored State, linkedID manifest.Digest, isRestored boo
 	return m
 }
 
+const hookCrashCause = "the agent restarted before the hook succeeded"
+
 func (m *Machine) applyCrash(wasHookRunning bool) {
 	if !wasHookRunning {
 		m.recordFault("the agent or its host crashed before the activation was confirmed")
 		return
 	}
-	const cause = "the agent restarted before the hook succeeded"
 	// The withdrawn release is the likelier cause of the first crash during a rollback. A second crash ends the repetitions.
 	if m.canRevert() && !m.Current.IsRollback || m.HasHookCrashed {
-		m.HookState, m.Failure = fleetstatus.HookFailed, m.newFailure(m.Current, cause)
+		m.HookState, m.Failure = fleetstatus.HookFailed, m.newFailure(m.Current, hookCrashCause)
 	}
 	m.HasHookCrashed = true
-	m.recordFault(cause)
+	m.recordFault(hookCrashCause)
 }
 
 // Stop precedes a clean exit, and follows the FinishAction of any running action.

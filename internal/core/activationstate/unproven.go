@@ -26,6 +26,11 @@ func (v *View) confirmCrash() {
 	case !v.HasUnconfirmedCrash || !v.inputs.HasController:
 	case v.inputs.Assignment.LoadedPosition.Compare(v.Current.Position) >= 0:
 		v.markRestored()
+	case v.Current.Position.Compare(v.inputs.Assignment.UnobservedPosition) <= 0 && v.inputs.Assignment.GrantedPosition != v.Current.Position:
+		// The controller has lost the result. The crash counts against the release, but only a second one reverts.
+		v.markRestored()
+		v.HasHookCrashed = true
+		v.recordFault(hookCrashCause)
 	default:
 		v.HasUnconfirmedCrash = false
 		v.applyCrash(true)

@@ -93,7 +93,7 @@ func (r *Rollout) setEntry(nodeName string, entry Entry) {
 func (p *pass) newEntry(rollout *Rollout, server *Server) Entry {
 	staged := p.channel.Staged
 	return Entry{
-		Location: server.Location, IsLate: rollout.IsBaking,
+		Location: server.Location, IsLate: rollout.IsBaking, HasJoined: p.mayHaveJoined(server),
 		IsCanary: staged != nil && (staged.Position == rollout.Position || p.findHeir(rollout.ReleaseName, rollout.Position) == staged),
 	}
 }

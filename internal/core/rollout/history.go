@@ -69,23 +69,23 @@ func (p *pass) updateLoadedPositions(previous Channel) {
 }
 
 // hasLostRelease reports whether the server has an empty disk, and last loaded release, as a canary at another position
-// that no rollback has withdrawn.
+// after which no other release has become active.
 func (c Channel) hasLostRelease(channel record.Channel, nodeName string, report Report, release *record.Release) bool {
 	if report.RunningName != "" {
 		return false
 	}
 	loaded := c.FindRollout(c.findLoadedPosition(nodeName))
-	return loaded != nil && loaded.ReleaseName == release.Name && !hasRollbackFrom(channel, loaded)
+	return loaded != nil && loaded.ReleaseName == release.Name && !isReplaced(channel, loaded)
 }
 
-// hasRollbackFrom reports whether a rollback to another release follows loaded.Position.
-func hasRollbackFrom(channel record.Channel, loaded *Rollout) bool {
+// isReplaced reports whether another release has become active above loaded.Position.
+func isReplaced(channel record.Channel, loaded *Rollout) bool {
 	releases := []*record.Release{channel.Active, channel.ReplacedRollback}
 	for _, past := range channel.PastRollouts {
 		releases = append(releases, &past.Release)
 	}
 	return slices.ContainsFunc(releases, func(other *record.Release) bool {
-		return other != nil && other.IsRollback && other.Name != loaded.ReleaseName && other.Position.Compare(loaded.Position) > 0
+		return other != nil && other.Name != loaded.ReleaseName && other.Position.Compare(loaded.Position) > 0
 	})
 }
 

@@ -8,11 +8,25 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-const importedCause = "the activation failed before the upgrade"
+const (
+	importedCause      = "the activation failed before the upgrade"
+	importedCrashCause = "the server crashed or went silent after its hook, before the upgrade"
+)
 
-// ImportRollout returns s with a rollout that a version before the controller has recorded. unfinished
-// says for each server without a success whether it has failed. It gets a self-granted entry, whose failure only its own report of that release or a command ends.
-func (s State) ImportRollout(fleet record.State, channelName string, position record.Position, hasSucceeded bool, unfinished map[topology.Member]bool) State {
+// ImportedResult is what a version before the controller knows of an activation without a success.
+type ImportedResult uint8
+
+// The values of ImportedResult.
+const (
+	ImportedStart ImportedResult = iota
+	// ImportedFailure is a failed or an interrupted hook. It ends once the server reports that release without a failure.
+	ImportedFailure
+	// ImportedCrash is a failure that has outlasted the success of the hook. Only a command ends it.
+	ImportedCrash
+)
+
+// ImportRollout returns s with a rollout that a version before the controller has recorded. unfinished has each server without a success.
+func (s State) ImportRollout(fleet record.State, channelName string, position record.Position, hasSucceeded bool, unfinished map[topology.Member]ImportedResult) State {
 	channel := fleet.GetChannel(channelName)
 	release := findRelease(channel, position)
 	if release == nil {
@@ -23,11 +37,14 @@ func (s State) ImportRollout(fleet record.State, channelName string, position re
 	if controlled.HaltClearedPosition = channel.HaltClearedPosition; hasSucceeded {
 		rollout.Result = ResultSucceeded
 	}
-	for member, hasFailed := range unfinished {
+	for member, result := range unfinished {
 		entry := Entry{Phase: PhaseGranted, IsSelfGranted: true, Location: member.Location, IsCanary: release == channel.Staged}
-		if hasFailed {
+		if result != ImportedStart {
 			entry.Phase, entry.Cause = PhaseFailed, importedCause
 			entry.RecordPosition = slices.MaxFunc([]record.Position{position, channel.HookRetryPosition, channel.HaltClearedPosition}, record.Position.Compare)
+		}
+		if result == ImportedCrash {
+			entry.Phase, entry.Cause, entry.IsSelfGranted = PhaseObserved, importedCrashCause, false
 		}
 		rollout.Entries[member.Name] = entry
 	}

@@ -65,6 +65,8 @@ type Entry struct {
 	IsCanary bool
 	// IsLate is set if the step was already baking, and so does not wait for this server.
 	IsLate bool
+	// HasJoined is set if the server has joined the fleet since the command that selected the active release.
+	HasJoined bool
 	// IsExempt is set if a successful rollout supplies the server's first release, or still observes it. It has no slot, and counts in no halt.
 	IsExempt bool
 	// IsRetry is set while the grant follows a retry-hook or a repair, or is self-granted and follows a silence. Its success clears Cause.
@@ -83,6 +85,9 @@ type Entry struct {
 func (e Entry) toMember(nodeName string) topology.Member {
 	return topology.Member{Location: e.Location, Name: nodeName, Labels: e.Labels}
 }
+
+// isReplacement reports whether the server may replace one that has left its step.
+func (e Entry) isReplacement() bool { return e.IsLate || e.HasJoined }
 
 // hasGrant reports whether the controller permits the server to activate.
 func (e Entry) hasGrant() bool { return e.Phase == PhaseGranted && !e.IsSelfGranted }

@@ -118,18 +118,34 @@ func (p *pass) isCountedInSteps(server *Server) bool {
 }
 
 // expectsAddedServer reports whether one of the servers that the current step of plan adds may yet finish a bake.
-// One that has left cleanly may be restarting, or may get a replacement, for LossTimeout.
+// One that has left cleanly may be restarting, or may get a replacement, for LossTimeout. Replacements count only
+// until more of them have left than the step had other servers, so that short-lived ones cannot prolong it indefinitely.
 func (p *pass) expectsAddedServer(rollout *Rollout, plan *record.Plan) bool {
 	isAdded := func(member topology.Member) bool {
 		return plan.FindStepIndex(member) == rollout.StepIndex && !p.fleet.IsCordoned(member.Name)
 	}
+	originalCount, departedReplacementCount := 0, 0
+	for name, entry := range rollout.Entries {
+		switch {
+		case !isAdded(entry.toMember(name)):
+		case !entry.isReplacement():
+			originalCount++
+		case entry.Presence == PresenceDeparted:
+			departedReplacementCount++
+		}
+	}
+	expectsReplacements := departedReplacementCount <= originalCount
 	for name, entry := range rollout.Entries { // A new leader lacks p.leftServers.
-		if entry.Presence == PresenceDeparted && p.byName[name] == nil && p.input.ListeningTime < LossTimeout && isAdded(entry.toMember(name)) {
+		if entry.Presence == PresenceDeparted && p.byName[name] == nil && p.input.ListeningTime < LossTimeout &&
+			isAdded(entry.toMember(name)) && (expectsReplacements || !entry.isReplacement()) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(slices.Concat(p.servers, p.leftServers), func(server *Server) bool {
 		entry := p.getEffectiveEntry(rollout, server.Name)
+		if isNew := entry.Phase == 0 && p.mayHaveJoined(server); isNew && server.HasLeft || (isNew || entry.isReplacement()) && !expectsReplacements {
+			return false
+		}
 		return isAdded(server.Member) && !p.hasLeftBeforeRollout(server) && !entry.isFailure() && entry.Phase != PhaseExcused && !server.hasPassed(rollout.Position)
 	})
 }
@@ -191,11 +207,10 @@ func (p *pass) countDepartures(rollout *Rollout, isSelected func(topology.Member
 		if !isSelected(entry.toMember(name)) {
 			continue
 		}
-		server := p.byName[name]
-		if server == nil && entry.Presence == PresenceDeparted && !entry.isFailure() {
+		if p.byName[name] == nil && entry.Presence == PresenceDeparted && !entry.isFailure() {
 			departedCount++
 		}
-		if !p.fleet.IsCordoned(name) && (entry.IsLate || server != nil && p.hasJoinedSinceSelection(server)) {
+		if !p.fleet.IsCordoned(name) && entry.isReplacement() {
 			replacedCount++
 		}
 	}
@@ -206,6 +221,17 @@ func (p *pass) countDepartures(rollout *Rollout, isSelected func(topology.Member
 // command that selected the active one, and has no release yet. Autoscaling would otherwise delay a step indefinitely.
 func (p *pass) hasJoinedDuringRollout(server *Server) bool {
 	return server.Report.RunningName == "" && len(p.channel.PastRollouts) > 0 && p.hasJoinedSinceSelection(server)
+}
+
+// mayHaveJoined returns Entry.HasJoined. A leader that has not seen the join of server infers it from the lack of a release.
+func (p *pass) mayHaveJoined(server *Server) bool {
+	if p.channel.Active == nil {
+		return false
+	}
+	if server.JoinPosition == (record.Position{}) {
+		return server.HasReport && server.Report.RunningName == "" && len(p.channel.PastRollouts) > 0
+	}
+	return p.hasJoinedSinceSelection(server)
 }
 
 // hasJoinedSinceSelection reports whether server has joined the fleet since the command that selected the active release.

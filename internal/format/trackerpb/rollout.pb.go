@@ -209,6 +209,7 @@ type RolloutEntry struct {
 	HasSwitched    bool               `protobuf:"varint,15,opt,name=has_switched,json=hasSwitched,proto3" json:"has_switched,omitempty"`
 	HasLostDisk    bool               `protobuf:"varint,16,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
 	Labels         string             `protobuf:"bytes,17,opt,name=labels,proto3" json:"labels,omitempty"`
+	HasJoined      bool               `protobuf:"varint,18,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -353,6 +354,13 @@ func (x *RolloutEntry) GetLabels() string {
 		return x.Labels
 	}
 	return ""
+}
+
+func (x *RolloutEntry) GetHasJoined() bool {
+	if x != nil {
+		return x.HasJoined
+	}
+	return false
 }
 
 type RackHalt struct {
@@ -1106,7 +1114,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xff\x03\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\x9e\x04\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
@@ -1125,7 +1133,9 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"hadRelease\x12!\n" +
 	"\fhas_switched\x18\x0f \x01(\bR\vhasSwitched\x12\"\n" +
 	"\rhas_lost_disk\x18\x10 \x01(\bR\vhasLostDisk\x12\x16\n" +
-	"\x06labels\x18\x11 \x01(\tR\x06labelsJ\x04\b\f\x10\r\"F\n" +
+	"\x06labels\x18\x11 \x01(\tR\x06labels\x12\x1d\n" +
+	"\n" +
+	"has_joined\x18\x12 \x01(\bR\thasJoinedJ\x04\b\f\x10\r\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +

@@ -63,12 +63,12 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 	fleet := t.ledger.GetNewest().GetState()
 	for _, list := range file.GetAttemptLists() {
 		position := record.DecodePosition(list.GetReleasePosition())
-		unfinished := map[topology.Member]bool{}
+		unfinished := map[topology.Member]rollout.ImportedResult{}
 		for _, attempt := range list.GetAttempts() {
 			isCleared := record.DecodePosition(attempt.GetHaltClearedPosition()).Compare(fleet.GetChannel(list.GetChannel()).HaltClearedPosition) < 0
 			if !isCleared && !legacyreload.IsHaltMarker(attempt) && slices.Contains([]trackerpb.Attempt_Outcome{trackerpb.Attempt_OUTCOME_STARTED, trackerpb.Attempt_OUTCOME_FAILED}, attempt.GetOutcome()) {
 				server := topology.Member{Name: attempt.GetNodeName(), Location: topology.Location{Site: attempt.GetSite(), Rack: attempt.GetRack()}}
-				unfinished[server] = attempt.GetOutcome() == trackerpb.Attempt_OUTCOME_FAILED
+				unfinished[server] = t.classifyAttempt(attempt, list.GetChannel(), position)
 			}
 		}
 		state = state.ImportRollout(fleet, list.GetChannel(), position, list.GetHasSucceeded(), unfinished)
@@ -76,7 +76,7 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 	for name, known := range t.nodes {
 		details := known.lastReport.details
 		if server, isMember := t.replica.FindMember(name); isMember && fleetstatus.HookState(details.GetV1HookState()) == fleetstatus.HookFailed {
-			state = state.ImportRollout(fleet, record.DefaultChannel, record.DecodePosition(details.GetV1ActivePosition()), false, map[topology.Member]bool{server: true})
+			state = state.ImportRollout(fleet, record.DefaultChannel, record.DecodePosition(details.GetV1ActivePosition()), false, map[topology.Member]rollout.ImportedResult{server: rollout.ImportedFailure})
 		}
 	}
 	// One pass derives the halts, and lists the servers without an attempt as absent.
@@ -85,6 +85,22 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 		state.Version++
 	}
 	return state
+}
+
+// classifyAttempt tells a crash from an interrupted hook by the saved report of the server. Earlier
+// versions ended a failure once the hook had succeeded, unless the server had crashed or was silent.
+func (t *Tracker) classifyAttempt(attempt *trackerpb.Attempt, channelName string, position record.Position) rollout.ImportedResult {
+	known := t.nodes[attempt.GetNodeName()]
+	switch {
+	case attempt.GetOutcome() != trackerpb.Attempt_OUTCOME_FAILED:
+		return rollout.ImportedStart
+	case known != nil && slices.ContainsFunc(known.lastReport.activations, func(activation activationReport) bool {
+		return activation.name == channelName && activation.RunningPosition == position && activation.IsLoaded
+	}):
+		return rollout.ImportedCrash
+	default:
+		return rollout.ImportedFailure
+	}
 }
 
 // runControllerSaver saves each state of the controller, and then publishes its assignments, until ctx is cancelled.

@@ -53,3 +53,31 @@ func (f *fixture) listFailedNames() (names []string) {
 	}
 	return names
 }
+
+func TestFailureAfterASuccessfulHookIsMigratedAsACrash(t *testing.T) {
+	for state, expectedCause := range map[fleetstatus.HookState]string{fleetstatus.HookSucceeded: "the server crashed", fleetstatus.HookRunning: "the activation failed"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			name, release := f.startFleet(1)[0].member.Name, newRelease("bad")
+			position := f.publish("good").State.Position
+			release.Position = position
+			fleet := f.submit(record.State{Action: record.ActionPublish, Channels: map[string]record.Channel{record.DefaultChannel: {Active: release}}}).State
+			f.nodes[name].lastReport.details = &trackerpb.Details{Channels: []*trackerpb.ChannelDetails{
+				{Name: record.DefaultChannel, ActiveRelease: "bad", ActivePosition: record.EncodePosition(position), HookState: string(state)},
+			}}
+			require.NoError(t, f.save())
+			require.NoError(t, trackerpb.WriteFile(f.controller.getAttemptFilePath(), &trackerpb.AttemptFile{
+				FormatVersion: trackerpb.FileFormatVersion,
+				AttemptLists: []*trackerpb.AttemptList{{
+					Channel: record.DefaultChannel, ReleasePosition: record.EncodePosition(position),
+					Attempts: []*trackerpb.Attempt{{NodeName: name, Site: "ams", Rack: "r1", Outcome: trackerpb.Attempt_OUTCOME_FAILED}},
+				}},
+			}))
+
+			f.restart(f.directory)
+			failures := f.GetSnapshot().Controller.ListFailures(fleet, record.DefaultChannel, position)
+			require.Len(t, failures, 1)
+			require.Contains(t, failures[0].Cause, expectedCause)
+		})
+	}
+}

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+)
+
+// runShortLivedServers starts 12 ephemeral servers in rack r1, one every 15 s, and stops each after lifetime.
+func (w *world) runShortLivedServers(lifetime time.Duration) {
+	for index := range 12 {
+		added := w.addServer("r1", 10+index, nil)
+		added.isEphemeral = true
+		w.schedule(lifetime, added.stopProcess)
+		w.runFor(15 * time.Second)
+	}
+}
+
+func TestShortLivedServersProlongNoBake(t *testing.T) {
+	for _, lifetime := range []time.Duration{10 * time.Second, 15 * time.Second, 19 * time.Second} {
+		w := newWorld(t, 1, nil, 1)
+		w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second})
+		w.runShortLivedServers(lifetime)
+		require.Equal(t, rollout.ResultSucceeded, w.findRollout("v2").Result, lifetime)
+	}
+}
+
+func TestShortLivedReplacementsProlongNoBake(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 2)
+	w.makeEphemeral(defaultExpireAfter)
+	w.deployUntilBaking(newRackPlan())
+	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+	w.servers[1].stopProcess()
+	w.servers[2].stopProcess()
+	w.runShortLivedServers(15 * time.Second)
+	require.Equal(t, rollout.ResultSucceeded, w.findRollout("v2").Result)
+}
+
+func TestShortLivedServerEndsNoBakeOfARestartingOne(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 1, 1), newRackPlan()
+	w.makeEphemeral(defaultExpireAfter)
+	w.deployUntilBaking(plan)
+	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+	added := w.addServer("r1", 1, nil)
+	added.isEphemeral = true
+	w.runFor(15 * time.Second)
+	added.stopProcess()
+	w.servers[1].restartCleanly(3*time.Second, false)
+	bakeEnd := w.now + plan.BakeDuration
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+	require.GreaterOrEqual(t, w.now, bakeEnd)
+}
+
+func TestPlanFailsOnEarlyReplacementsAfterAChangeOfLeader(t *testing.T) {
+	for _, changesBeforeGrant := range []bool{false, true} {
+		w, plan := newWorld(t, 1, nil, 2, 2), newRackPlan()
+		w.makeEphemeral(defaultExpireAfter)
+		plan.MaxFailureCount, plan.BakeDuration = 2, 5*time.Minute
+		w.servers[1].verifiedAt[computeDigest("v2")] = w.now + time.Minute // The replacements are not late.
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+		w.runFor(10 * time.Second)
+		first, second := w.addServer("r0", 2, nil), w.addServer("r0", 3, nil)
+		if !changesBeforeGrant {
+			w.waitUntil("the replacements", func() bool { return first.servedName == "v2" && second.servedName == "v2" })
+		}
+		w.findLeader().isDown = true
+		w.waitUntil("the bake", func() bool { return w.findRollout("v2").IsBaking })
+		w.servers[0].stopProcess()
+		w.servers[1].stopProcess()
+		w.runFor(5 * time.Second)
+		first.servedName, second.servedName = "", ""
+		require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"), "before the grant: %t", changesBeforeGrant)
+	}
+}
+
+func TestScaleInBesideAToleratedFailureStallsNoPlanAfterAChangeOfLeader(t *testing.T) {
+	for _, fault := range []string{"leader killed", "all restarted"} {
+		for _, delay := range []time.Duration{0, 5 * time.Second} {
+			w, plan := newWorld(t, 1, nil, 1, 4), newRackPlan()
+			w.makeEphemeral(defaultExpireAfter)
+			plan.MaxFailureCount, plan.BakeDuration = 2, 30*time.Second
+			w.deployUntilBaking(plan)
+			w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+			w.servers[1].servedName, w.servers[2].servedName = "", ""
+			w.servers[3].stopProcess()
+			w.runFor(delay + 3*oneWayDelay)
+			trackerFaults[fault](w, nil)
+			require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), "%s after %s", fault, delay)
+		}
+	}
+}
