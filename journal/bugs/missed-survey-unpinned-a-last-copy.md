@@ -10,4 +10,4 @@
 
 **Cost and limits.** Such a server keeps a needless pin until the next round.
 
-**Tests.** `TestServerThatMissesASurveyKeepsItsPins` and `TestReleaseKeepsBlockingWhileItsPinnedServerIsSilent` cover the rules, but not the requests.
+**Replaced.** These pins and their tests are gone: [servers now ask before they evict](servers-evicted-last-copies.md).

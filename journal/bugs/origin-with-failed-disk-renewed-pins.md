@@ -10,4 +10,4 @@
 
 **Cost and limits.** The rollback waits for up to a minute, and the servers then evict the last copies. A refill that stalls on a working disk keeps its pins, since a low cap looks the same.
 
-**Tests.** `TestPinsEndOnlyAfterALastingDiskFailure` covers the decision, and fails if it is disabled. Only the tester's script ran the whole sequence.
+**Replaced.** These pins and their tests are gone: [servers now ask before they evict](servers-evicted-last-copies.md).

@@ -6,8 +6,8 @@
 
 **Cause.** Each pins the other's copy of v1 before its own eviction, and only a deletion ends that pin.
 
-**Fix.** None; this is **open**, and no fix was attempted. It needs an order among origins, so that one withdraws its pin. A mistake there would let both delete the last copies.
+**Fix.** An origin [marks its own copy](servers-evicted-last-copies.md) for the moment of its eviction, and pins no other. Two that find each other marked ask again after a random delay.
 
-**Cost and limits.** The pins last 3 minutes.
+**Cost and limits.** If only those two have the release, one keeps it and evicts a newer one that another node confirms.
 
-**Tests.** `TestOriginsThatPinEachOtherEvictTheOldestRelease` is an expected failure. It shows the cause in the lease table, not the race between processes.
+**Tests.** `TestOriginsThatEvictAtTheSameTimeDeleteTheOldestRelease`, `TestConcurrentEvictionsLeaveOneCopy`

@@ -10,4 +10,4 @@
 
 **Cost and limits.** If every holder lacks space, up to two servers wait for one transfer of the release, because the alternative deletes its last copy. That transfer runs during a pause. A server whose copy an origin's eviction has relied on stays pinned for up to 3 minutes.
 
-**Tests.** `TestPinsMoveFromServersThatLackSpace`, and `TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt`, which had required the wait.
+**Tests.** `TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt`, which had required the wait. The pins have since been [replaced](servers-evicted-last-copies.md).

@@ -12,4 +12,4 @@
 
 **Not done.** A server still evicts its rollback release while no origin asks for it. Requiring an answer would stop every rollout on small disks while the origins are down.
 
-**Tests.** `TestUploadEvictsNothingThatAServerKeepsWithoutConsent`, `TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt`, `TestOnlyReleasesThatNoOriginHasOrHasEvictedArePinned`
+**Tests.** `TestUploadEvictsNothingThatAServerKeepsWithoutConsent`, `TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt`

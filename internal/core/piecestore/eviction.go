@@ -101,11 +101,15 @@ func (v *View) evictReleases(sizeBytes, extraBytes int64) error {
 			if sizeBytes <= v.readAvailableBytes(sizeBytes) {
 				return nil
 			}
-			if id := usage.items[deleted[position]].id; slices.Contains(usage.replicated, deleted[position]) && !v.store.options.ConfirmReplicated(id) {
-				v.unconfirmedDigests, v.unconfirmedTime = append(v.unconfirmedDigests, id), time.Now()
-				break
+			endEviction := func() {}
+			if id := usage.items[deleted[position]].id; slices.Contains(usage.replicated, deleted[position]) {
+				if endEviction = v.store.options.ConfirmReplicated(id); endEviction == nil {
+					v.unconfirmedDigests, v.unconfirmedTime = append(v.unconfirmedDigests, id), time.Now()
+					break
+				}
 			}
-			if err := usage.deleteItem(deleted[position], retention.ReasonSpace); err != nil {
+			err := usage.deleteItem(deleted[position], retention.ReasonSpace)
+			if endEviction(); err != nil {
 				return err
 			}
 			_ = v.store.reclaimSpace(context.Background()) // A pack that cannot be trimmed is left out of the next plan.

@@ -35,7 +35,12 @@ func TestUploadEvictsNoLastCopy(t *testing.T) {
 // replicateNewer makes other nodes keep all but the oldest release.
 func (o *fullOrigin) replicateNewer(isConfirmed bool) {
 	o.options.ListReplicated = func() []manifest.Digest { return []manifest.Digest{o.active.getDigest(), o.newer.getDigest()} }
-	o.options.ConfirmReplicated = func(manifest.Digest) bool { return isConfirmed }
+	o.options.ConfirmReplicated = func(manifest.Digest) (endEviction func()) {
+		if isConfirmed {
+			endEviction = func() {}
+		}
+		return endEviction
+	}
 }
 
 func TestUploadEvictsNoReleaseThatOtherNodesKeep(t *testing.T) {

@@ -60,9 +60,9 @@ type Options struct {
 	// ListReplicated returns the manifest digests of the retained releases that a committed one may evict: other nodes
 	// will keep them, or an operator has consented. It may be nil, and may block, but must not call the store.
 	ListReplicated func() []manifest.Digest
-	// ConfirmReplicated is called just before the eviction of one of those, and reports whether there is such a consent,
-	// or another node has reread its copy and promised to keep it. It is set if ListReplicated is.
-	ConfirmReplicated func(manifestDigest manifest.Digest) bool
+	// ConfirmReplicated is called just before the eviction of one of those, and returns nil unless there is such a consent,
+	// or another node has reread its copy and keeps it. endEviction follows the deletion. It is set if ListReplicated is.
+	ConfirmReplicated func(manifestDigest manifest.Digest) (endEviction func())
 
 	// Tests replace these, to model crashes and faults.
 	packSize        int64

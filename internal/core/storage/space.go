@@ -169,6 +169,8 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		return err
 	}
 	var attempted []deletable
+	checks := evictionChecks{}
+	defer checks.endEvictions()
 	for {
 		usage, err := s.measureUsage(ctx)
 		if err != nil {
@@ -186,7 +188,7 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		if r.knownCount < len(r.manifest.Pieces) {
 			usage.Releases[requester].IsProvisional = true // Only the last hash shows how much space a draft needs.
 		}
-		deleted, err := usage.planEviction(requester)
+		deleted, err := checks.planEviction(ctx, usage, requester)
 		if err != nil {
 			return err
 		}

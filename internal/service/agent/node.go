@@ -27,6 +27,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -135,6 +136,7 @@ func (n *node) buildReplicaConfig() replica.Config {
 	return replica.Config{
 		StateDirectory: n.store.GetStateDirectory(), Ledger: n.ledger, Exchange: n.exchange, Deltas: n.deltas, CaughtUp: caughtUp,
 		OnChange: n.session.NotifyStatusChanged, Logger: n.config.Logger, RetainedReleaseCount: n.config.RetainedReleaseCount,
+		Dialer: n.dialer, ListPeers: func() []topology.Member { return slices.Concat(n.peers.listPeers()) }, HasUnusableDisk: n.hasUnusableDisk,
 	}
 }
 

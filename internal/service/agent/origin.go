@@ -2,14 +2,12 @@ package agent
 
 import (
 	"context"
-	"slices"
 
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/piecestore"
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/origin"
 	"rackswarm/internal/service/replica"
@@ -20,11 +18,9 @@ type originRole struct{ origin *origin.Origin }
 
 func newOriginRole(n *node) originRole {
 	created := origin.New(origin.Config{
-		NodeName: n.config.Self.Name, HasUnusableDisk: n.hasUnusableDisk,
 		Config: n.buildReplicaConfig(), DataDirectory: n.config.DataDirectory, Store: n.store, CheckDiskHang: n.disk.CheckHang,
 		StoreOptions:        piecestore.Options{Logger: n.config.Logger, ReserveBytes: n.config.ReserveBytes, MinReservePercent: n.config.MinReservePercent, OnDeletion: n.config.logOriginDeletion},
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
-		Dialer:              n.dialer, ListPeers: func() []topology.Member { return slices.Concat(n.peers.listPeers()) },
 	})
 	created.Register(n.server, n.routes)
 	n.deltas.RegisterPlanning(n.routes)

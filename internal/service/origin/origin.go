@@ -31,7 +31,6 @@ import (
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload"
@@ -46,7 +45,6 @@ type Config struct {
 	// Config has no Engine yet.
 	replica.Config
 
-	NodeName      string
 	DataDirectory string
 	// Store holds the lock of DataDirectory, and any release trees that are to be migrated.
 	Store               *storage.Store
@@ -54,11 +52,6 @@ type Config struct {
 	ScrubBytesPerSecond int64
 	// CheckDiskHang must not block.
 	CheckDiskHang func() error
-	// HasUnusableDisk reports whether the disk is hung or rejects writes. It must not block.
-	HasUnusableDisk func() bool
-	// ListPeers returns a new slice of the other nodes, which Dialer reaches.
-	ListPeers func() []topology.Member
-	Dialer    *transport.Dialer
 }
 
 // Origin is safe for concurrent use.
@@ -74,14 +67,8 @@ type Origin struct {
 	consentedDigests sync.Map
 	// deletedDigests has the manifest digests of the retained releases that this process has deleted, until their refill.
 	deletedDigests sync.Map
-	// pinnedOriginAddresses has, by manifest digest, the origin whose copy confirmReplicated has pinned.
-	pinnedOriginAddresses sync.Map
-	// blockingDigests are those of the pinned releases whose space a server needs.
-	blockingDigests atomic.Pointer[[]manifest.Digest]
-	// unpinnedAddresses has the servers that have confirmed that they have no pin of this origin. Any other may have one of an earlier process.
-	unpinnedAddresses sync.Map
-	requesterID       uint64                // of the origin's leases
-	backlog           atomic.Pointer[error] // the result of CheckBacklog
+	requesterID    uint64                // of the origin's leases
+	backlog        atomic.Pointer[error] // the result of CheckBacklog
 
 	opened     chan struct{}          // closed once the engine has its store
 	openReason atomic.Pointer[string] // why opened is not closed
@@ -93,10 +80,9 @@ func New(config Config) *Origin {
 	config.Engine, config.FindRetained = engine, engine.findRetained
 	config.VerifyStored, config.ForwardReread, config.ListStoredPieces = engine.verifyStored, config.forwardReread, engine.listStoredPieces
 	o := &Origin{engine: engine, opened: make(chan struct{}), deletions: wakeup.NewSignal(), requesterID: rand.Uint64()}
-	config.IsEvictedWithConsent = o.isEvictedWithConsent
+	config.IsEvictedWithConsent, config.ExpectsRefill = o.isEvictedWithConsent, o.expectsRefill
 	o.config, o.replicas = config, replica.NewSet(config.Config)
 	o.plan.Store(&replica.Plan{})
-	o.blockingDigests.Store(new([]manifest.Digest))
 	o.backlog.Store(&errBacklogUnknown)
 	o.openReason.Store(new("loading the piece store"))
 	return o
@@ -113,18 +99,15 @@ func (o *Origin) Register(server *transport.Server, routes *http.ServeMux) {
 
 // Run follows the newest record until ctx ends, and returns after every goroutine has exited.
 func (o *Origin) Run(ctx context.Context) (err error) {
-	var pinRequests sync.WaitGroup
-	defer pinRequests.Wait()
 	options := o.config.StoreOptions
 	options.ListReplicated = func() []manifest.Digest { return o.listReplicated(ctx) }
-	options.ConfirmReplicated = func(digest manifest.Digest) bool { return o.confirmReplicated(ctx, digest) }
+	options.ConfirmReplicated = func(digest manifest.Digest) func() { return o.confirmReplicated(ctx, digest) }
 	options.OnDeletion = func(deletion retention.Deletion) {
 		if deletion.HasConsent {
 			o.consentedDigests.Store(deletion.ID, true)
 		}
 		o.deletedDigests.Store(deletion.ID, true)
 		o.replicas.MarkDeleted(deletion.ID)
-		pinRequests.Go(func() { o.endOriginPin(ctx, deletion.ID) })
 		if o.deletions.Notify(); o.config.StoreOptions.OnDeletion != nil {
 			o.config.StoreOptions.OnDeletion(deletion)
 		}

@@ -35,9 +35,9 @@ func startOrigin(t *testing.T, directory string, hangError error) (o *Origin, st
 	logger, caughtUp := slog.New(slog.DiscardHandler), make(chan struct{})
 	close(caughtUp)
 	o = New(Config{
-		DataDirectory: directory, Store: store, CheckDiskHang: func() error { return hangError }, ListPeers: func() []topology.Member { return nil },
-		HasUnusableDisk: func() bool { return hangError != nil },
+		DataDirectory: directory, Store: store, CheckDiskHang: func() error { return hangError },
 		Config: replica.Config{
+			ListPeers: func() []topology.Member { return nil }, HasUnusableDisk: func() bool { return hangError != nil },
 			StateDirectory: store.GetStateDirectory(), Ledger: ledger, CaughtUp: caughtUp, OnChange: func() {}, Logger: logger, RetainedReleaseCount: 2,
 			Deltas: delta.New(delta.Config{StateDirectory: store.GetStateDirectory(), Logger: logger}),
 		},

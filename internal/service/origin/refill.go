@@ -55,7 +55,7 @@ func (o *Origin) runRefills(ctx context.Context) {
 			surveyedDigests = nil
 			continue
 		}
-		blockingDigests := *o.blockingDigests.Load()
+		blockingDigests := o.replicas.ListBlocking()
 		missing = orderRefills(missing, blockingDigests)
 		missingDigests := slices.Clone(blockingDigests) // A change of those also ends the delay.
 		for index := range missing {
@@ -96,9 +96,9 @@ func allowsRefill(state record.State) bool {
 }
 
 // allowsRefillOf is allowsRefill with two exceptions: the repair of a release that was complete,
-// and a release whose pin keeps a server from downloading a committed one.
+// and a release whose last copy keeps a server from downloading a committed one.
 func (o *Origin) allowsRefillOf(state record.State, release *record.Release) bool {
-	if allowsRefill(state) || slices.Contains(*o.blockingDigests.Load(), release.ManifestDigest) {
+	if allowsRefill(state) || slices.Contains(o.replicas.ListBlocking(), release.ManifestDigest) {
 		return true
 	}
 	_, wasDeleted := o.deletedDigests.Load(release.ManifestDigest)
@@ -145,7 +145,7 @@ func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding, 
 			return
 		}
 		started := &refill{Holding: release, remainingCount: len(missing) - index, prioritizedDigests: prioritizedDigests}
-		if started.isPreempted(*o.blockingDigests.Load()) {
+		if started.isPreempted(o.replicas.ListBlocking()) {
 			return
 		}
 		if err := o.refillRelease(ctx, started, holderAddresses[release.GetID()][0]); err != nil {
@@ -202,7 +202,7 @@ func (o *Origin) refillRelease(ctx context.Context, started *refill, address str
 		if !o.allowsRefillOf(plan.State, &started.Release) || !slices.ContainsFunc(plan.ListRetained(), isRetained) {
 			return errors.New("a command has ended the download")
 		}
-		if started.isPreempted(*o.blockingDigests.Load()) {
+		if started.isPreempted(o.replicas.ListBlocking()) {
 			return errors.New("a server waits for the refill of another release")
 		}
 		if plan.GetStatus(started.GetID()).IsStalled() {

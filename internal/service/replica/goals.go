@@ -29,8 +29,8 @@ type Channel struct {
 	// Refill is the retained release that the node downloads, or nil.
 	Refill *record.Release
 
-	// pinnedIDs are those of RetainedIDs that a rollback is about to commit.
-	pinnedIDs []manifest.Digest
+	// leasedIDs are those of RetainedIDs that a lease keeps, and pinnedIDs those that a rollback is about to commit.
+	leasedIDs, pinnedIDs []manifest.Digest
 }
 
 // decisionInputs are the inputs of one call of Set.Apply. Its methods are pure functions.

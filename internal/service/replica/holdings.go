@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica/replicapb"
@@ -41,10 +41,19 @@ type Holding struct {
 	IsEvictedWithConsent bool
 	// IsUnchecked is set if Config.ListUnchecked has the release.
 	IsUnchecked bool
-	// NodeLacksSpace is set while the download of a committed release waits for disk space on the node.
-	NodeLacksSpace bool
 
 	isOnlyStaged bool
+	// isAtRisk and isNeeded are as in replicapb.Holding. Plan.ListRetained sets only isNeeded, as for a server.
+	isAtRisk, isNeeded bool
+	// isDisplaced is set by Plan.ListRetained if the release expires at a server's pending switch, unless a lease keeps it.
+	isDisplaced bool
+}
+
+// IsCurrentIn reports whether the node had applied the last commit of the channel in state.
+func (h *Holding) IsCurrentIn(state record.State) bool {
+	channel := state.GetChannel(h.Channel)
+	newest := cmp.Or(channel.Staged, channel.Active)
+	return newest != nil && h.RecordPosition.Compare(newest.Position) >= 0
 }
 
 // IsBoundIn reports whether the signed state binds the name of the release to its manifest.
@@ -68,11 +77,19 @@ func decodeHoldings(response *replicapb.HoldingsResponse) (holdings []Holding) {
 			holdings = append(holdings, Holding{
 				Release: *release, Channel: encoded.GetChannel(), IsComplete: encoded.GetIsComplete(), IsLasting: encoded.GetIsLasting(),
 				RecordPosition: record.DecodePosition(response.GetRecordPosition()), isOnlyStaged: encoded.GetIsOnlyStaged(), IsEvictedWithConsent: encoded.GetIsEvictedWithConsent(),
-				NodeLacksSpace: response.GetLacksSpace(), IsUnchecked: encoded.GetIsUnchecked(),
+				IsUnchecked: encoded.GetIsUnchecked(), isAtRisk: encoded.GetIsAtRisk(), isNeeded: encoded.GetIsNeeded(),
 			})
 		}
 	}
 	return holdings
+}
+
+// decodeHoldingsSince fails unless the node has applied the record at minPosition.
+func decodeHoldingsSince(response *replicapb.HoldingsResponse, minPosition record.Position) ([]Holding, error) {
+	if position := record.DecodePosition(response.GetRecordPosition()); position.Compare(minPosition) < 0 {
+		return nil, fmt.Errorf("the node has applied record %s, expected at least %s", position, minPosition)
+	}
+	return decodeHoldings(response), nil
 }
 
 // FetchManifest returns the encoded manifest with digest, of a release that the node at address retains.
@@ -107,8 +124,13 @@ func (s *Set) RegisterHoldings(routes *http.ServeMux, listComplete func() []mani
 		if plan == nil || !s.isListLoaded.Load() {
 			return nil, ErrStarting
 		}
-		s.serveRequestedRelease(plan, request.GetManifestDigest())
-		return plan.describeHoldings(request, listComplete), nil
+		if !request.GetOmitsManifest() {
+			s.serveRequestedRelease(plan, request.GetManifestDigest())
+		} else if request.GetIsBlocked() && len(plan.listKept(request.GetManifestDigest())) > 0 {
+			s.evictions.recordBlocking(manifest.Digest(request.GetManifestDigest()))
+		}
+		// The marks are read first, since one ends after its deletion.
+		return plan.describeHoldings(request, s.evictions.listMarked(), listComplete), nil
 	}
 	routes.Handle("POST "+holdingsPath, transport.NewHandler(maxHoldingsRequestSize, serve))
 	routes.Handle("POST "+leasePath, transport.NewHandler(maxLeaseRequestSize, s.handleLeaseRequest))
@@ -139,8 +161,8 @@ func (p *Plan) listKept(manifestDigest []byte) (releases []*record.Release) {
 	return releases
 }
 
-func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, listComplete func() []manifest.Digest) *replicapb.HoldingsResponse {
-	response, isComplete := &replicapb.HoldingsResponse{RecordPosition: record.EncodePosition(p.State.Position), LacksSpace: p.lacksSpace()}, map[manifest.Digest]bool{}
+func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, markedDigests []manifest.Digest, listComplete func() []manifest.Digest) *replicapb.HoldingsResponse {
+	response, isComplete := &replicapb.HoldingsResponse{RecordPosition: record.EncodePosition(p.State.Position)}, map[manifest.Digest]bool{}
 	var uncheckedDigests []manifest.Digest
 	if p.config.ListUnchecked != nil {
 		uncheckedDigests = p.config.ListUnchecked() // Read first, so that a check that ends meanwhile is in one of the lists.
@@ -148,39 +170,27 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, listComplete
 	for _, digest := range listComplete() {
 		isComplete[digest] = true
 	}
-	hasDigest := len(request.GetManifestDigest()) > 0
+	hasDigest, hasUnusableDisk := len(request.GetManifestDigest()) > 0, p.config.HasUnusableDisk != nil && p.config.HasUnusableDisk()
 	for _, holding := range p.ListRetained() {
 		if request.GetChannel() != "" && request.GetChannel() != holding.Channel || hasDigest && !slices.Equal(request.GetManifestDigest(), holding.ManifestDigest[:]) {
 			continue
 		}
+		if p.config.ExpectsRefill != nil {
+			holding.isNeeded = p.config.ExpectsRefill(holding.ManifestDigest)
+		}
 		response.Holdings = append(response.Holdings, &replicapb.Holding{
+			IsAtRisk: hasUnusableDisk || slices.Contains(markedDigests, holding.ManifestDigest), IsNeeded: holding.isNeeded,
 			Channel: holding.Channel, Release: record.EncodeRelease(&holding.Release), IsOnlyStaged: holding.isOnlyStaged,
 			IsComplete: isComplete[holding.ManifestDigest], IsLasting: holding.IsLasting, IsUnchecked: slices.Contains(uncheckedDigests, holding.ManifestDigest),
 			IsEvictedWithConsent: p.config.IsEvictedWithConsent != nil && p.config.IsEvictedWithConsent(holding.ManifestDigest),
 		})
 	}
 	for _, release := range p.listKept(request.GetManifestDigest()) {
-		if response.Manifest == nil {
+		if response.Manifest == nil && !request.GetOmitsManifest() {
 			response.Manifest = p.config.Engine.LoadDocument(release)
 		}
 	}
 	return response
-}
-
-// lacksSpace returns Holding.NodeLacksSpace.
-func (p *Plan) lacksSpace() bool {
-	for _, channel := range p.channels {
-		uploads := p.State.GetChannel(channel.Name).ListUploads()
-		for _, release := range channel.Releases {
-			status := p.GetStatus(release.GetID())
-			progress := status.GetProgress()
-			isUpload := slices.ContainsFunc(uploads, func(upload *record.Release) bool { return upload.IncludesContent(release) })
-			if !isUpload && status.Mode == ModeDownload && errors.Is(errors.Join(status.diskError, progress.Fault, progress.Warning), retention.ErrDiskFull) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // WasComplete reports whether the node has had every piece of release since the command that last selected it, and since MarkDeleted.
@@ -213,7 +223,7 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 		channel string
 		id      manifest.Digest
 	}
-	isLasting := map[key]bool{}
+	templates := map[key]Holding{}
 	for _, channel := range p.channels {
 		// A switch to a release that is not retained displaces the last that is.
 		lastingCount, state := p.config.RetainedReleaseCount, p.State.GetChannel(channel.Name)
@@ -222,14 +232,18 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 				lastingCount--
 			}
 		}
+		next := cmp.Or(channel.Pending, state.Active)
+		hasPendingSwitch := next != nil && !slices.Contains(channel.RetainedIDs, next.GetID())
 		for rank, id := range channel.RetainedIDs {
-			isLasting[key{channel.Name, id}] = rank < lastingCount
+			isDisplaced := hasPendingSwitch && rank >= p.config.RetainedReleaseCount-1
+			templates[key{channel.Name, id}] = Holding{IsLasting: rank < lastingCount, isDisplaced: isDisplaced, isNeeded: !isDisplaced || slices.Contains(channel.leasedIDs, id)}
 		}
 	}
 	for index := range p.list {
 		entry := &p.list[index]
-		if lasts, isRetained := isLasting[key{entry.channel, entry.GetID()}]; isRetained && !entry.isUpload {
-			holdings = append(holdings, Holding{Release: entry.Release, Channel: entry.channel, IsLasting: lasts, RecordPosition: p.State.Position, isOnlyStaged: entry.isOnlyStaged})
+		if holding, isRetained := templates[key{entry.channel, entry.GetID()}]; isRetained && !entry.isUpload {
+			holding.Release, holding.Channel, holding.RecordPosition, holding.isOnlyStaged = entry.Release, entry.channel, p.State.Position, entry.isOnlyStaged
+			holdings = append(holdings, holding)
 		}
 	}
 	return holdings

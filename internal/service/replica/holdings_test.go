@@ -12,7 +12,6 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica/replicapb"
-	"rackswarm/test/knownissue"
 )
 
 func listNames(releases []record.Release) (names []string) {
@@ -255,21 +254,4 @@ func TestDeletedReleaseNoLongerCountsAsOnceComplete(t *testing.T) {
 	list = list.markDeleted(computeID("deleted"))
 	require.False(t, list[0].wasComplete)
 	require.True(t, list[1].wasComplete)
-}
-
-func TestOriginsThatPinEachOtherEvictTheOldestRelease(t *testing.T) {
-	pinnedCount := 0
-	for otherOriginID := range uint64(2) { // Each has asked the other to confirm v1 before its own eviction.
-		f, leases := newDecisionFixture("a"), &leaseTable{}
-		f.rollOutReleases("a", "v1", "v2")
-		plan := &Plan{State: f.state, config: &Config{}, channels: f.channels, list: f.list}
-		request := newLeaseRequest(otherOriginID, true, computeID("manifest of v1"))
-		request.Verifies = true
-		require.True(t, leases.grantLease(request, plan.ListRetained(), f.now))
-		f.channels = leases.addLeasedReleases(f.channels, f.now)
-		if f.getPriority("v1").Class == retention.ClassPinned {
-			pinnedCount++
-		}
-	}
-	knownissue.ExpectFailure(t, "no rule lets one of two origins that pin each other evict the oldest release", pinnedCount == 2)
 }

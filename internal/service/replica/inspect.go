@@ -48,12 +48,14 @@ func RequestReread(ctx context.Context, dialer *transport.Dialer, address, forwa
 	if reread.PinRequesterID == 0 {
 		err = sendRequest(ctx)
 	} else {
-		err = callWithProbes(ctx, sendRequest, func(ctx context.Context) error {
-			// No release has the zero digest, so the response is empty.
-			return dialer.Call(ctx, address, holdingsPath, &replicapb.HoldingsRequest{ManifestDigest: make([]byte, len(manifest.Digest{}))}, &replicapb.HoldingsResponse{}, maxHoldingsRequestSize)
-		})
+		err = callWithProbes(ctx, sendRequest, func(ctx context.Context) error { return probeNode(ctx, dialer, address) })
 	}
 	return response.GetIsIntact(), err
+}
+
+// probeNode asks for the zero digest, which no release has, so the response is empty.
+func probeNode(ctx context.Context, dialer *transport.Dialer, address string) error {
+	return dialer.Call(ctx, address, holdingsPath, &replicapb.HoldingsRequest{ManifestDigest: make([]byte, len(manifest.Digest{}))}, &replicapb.HoldingsResponse{}, maxHoldingsRequestSize)
 }
 
 // callWithProbes cancels sendRequest once sendProbe has not succeeded for RereadProbeTimeout.

@@ -16,12 +16,15 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/exchange"
+	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/durable"
 	"rackswarm/internal/support/wakeup"
 )
@@ -51,6 +54,11 @@ type Config struct {
 	// OnChange is called when the node's report may have changed. It must not block.
 	OnChange func()
 	Logger   *slog.Logger
+	// ListPeers returns a new slice of the other nodes, which Dialer reaches.
+	ListPeers func() []topology.Member
+	Dialer    *transport.Dialer
+	// HasUnusableDisk, which may be nil, reports whether the disk is hung or rejects writes. It must not block.
+	HasUnusableDisk func() bool
 
 	// FollowsChannel reports whether the node follows a channel. If nil, it follows all.
 	FollowsChannel func(name string) bool
@@ -70,6 +78,8 @@ type Config struct {
 	ForwardReread func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
 	// IsEvictedWithConsent, which may be nil, reports whether --allow-eviction has deleted the release with manifestDigest.
 	IsEvictedWithConsent func(manifestDigest manifest.Digest) bool
+	// ExpectsRefill, which is nil on a server, returns replicapb.Holding.IsNeeded for the release with manifestDigest.
+	ExpectsRefill func(manifestDigest manifest.Digest) bool
 	// ListUnchecked, which may be nil, returns the manifest digests of the stored releases that the node has yet to open or hash.
 	ListUnchecked func() []manifest.Digest
 	// ListStoredPieces returns, by piece index, what the node has of the release with manifestDigest; nil without its manifest.
@@ -89,6 +99,9 @@ type Set struct {
 	// deletedDigests has the arguments of MarkDeleted, until Run has taken them.
 	deletedDigests sync.Map
 	leases         leaseTable
+	evictions      evictionTable
+	// leaseRereads lets the servers that rely on one copy at the same time share its reread.
+	leaseRereads singleflight.Group
 	// applyMutex keeps a lease from being granted for a release that Apply is displacing, and guards the next two fields.
 	applyMutex   sync.Mutex
 	requestedIDs []manifest.Digest // see decisionInputs
@@ -136,6 +149,7 @@ func (s *Set) NotifyUploadChanged() {
 func (s *Set) Run(ctx context.Context, reconcile func(context.Context, record.State)) {
 	s.workers.Go(func() { s.runMaintenance(ctx, s.listChanged, "save the list of releases", s.saveList) })
 	s.workers.Go(func() { s.runMaintenance(ctx, s.collection, "delete expired releases", s.config.Engine.Collect) })
+	s.workers.Go(func() { s.runLeaseExtensions(ctx) })
 	caughtUp := s.config.CaughtUp
 	for ctx.Err() == nil {
 		// Read before the state, which then includes every record from the catch-up.

@@ -188,8 +188,12 @@ type HoldingsRequest struct {
 	Channel string `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	// If set, only the releases with this manifest are listed, and the response has the manifest.
 	ManifestDigest []byte `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The response lacks the manifest, and the node prepares no download.
+	OmitsManifest bool `protobuf:"varint,3,opt,name=omits_manifest,json=omitsManifest,proto3" json:"omits_manifest,omitempty"`
+	// The requesting server has the last copy of that release, and needs its space. An origin then refills it at once.
+	IsBlocked     bool `protobuf:"varint,4,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldingsRequest) Reset() {
@@ -236,16 +240,28 @@ func (x *HoldingsRequest) GetManifestDigest() []byte {
 	return nil
 }
 
+func (x *HoldingsRequest) GetOmitsManifest() bool {
+	if x != nil {
+		return x.OmitsManifest
+	}
+	return false
+}
+
+func (x *HoldingsRequest) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
+	}
+	return false
+}
+
 type HoldingsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the record that the node has applied.
 	RecordPosition *recordpb.Position `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	Holdings       []*Holding         `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	Manifest       []byte             `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// The download of a committed release waits for disk space.
-	LacksSpace    bool `protobuf:"varint,10,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HoldingsResponse) Reset() {
@@ -299,13 +315,6 @@ func (x *HoldingsResponse) GetManifest() []byte {
 	return nil
 }
 
-func (x *HoldingsResponse) GetLacksSpace() bool {
-	if x != nil {
-		return x.LacksSpace
-	}
-	return false
-}
-
 type Holding struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Channel      string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -318,7 +327,11 @@ type Holding struct {
 	// This origin has evicted the release under --allow-eviction, so the others may too.
 	IsEvictedWithConsent bool `protobuf:"varint,6,opt,name=is_evicted_with_consent,json=isEvictedWithConsent,proto3" json:"is_evicted_with_consent,omitempty"`
 	// The node has yet to open or hash its files, so is_complete may become set without a download.
-	IsUnchecked   bool `protobuf:"varint,7,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	IsUnchecked bool `protobuf:"varint,7,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	// The node is about to evict its copy, or its disk is unusable. No other node may rely on that copy.
+	IsAtRisk bool `protobuf:"varint,8,opt,name=is_at_risk,json=isAtRisk,proto3" json:"is_at_risk,omitempty"`
+	// An origin has no usable copy, and expects to refill the release. A server keeps it beyond its pending switch.
+	IsNeeded      bool `protobuf:"varint,9,opt,name=is_needed,json=isNeeded,proto3" json:"is_needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +411,20 @@ func (x *Holding) GetIsEvictedWithConsent() bool {
 func (x *Holding) GetIsUnchecked() bool {
 	if x != nil {
 		return x.IsUnchecked
+	}
+	return false
+}
+
+func (x *Holding) GetIsAtRisk() bool {
+	if x != nil {
+		return x.IsAtRisk
+	}
+	return false
+}
+
+func (x *Holding) GetIsNeeded() bool {
+	if x != nil {
+		return x.IsNeeded
 	}
 	return false
 }
@@ -749,17 +776,18 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tis_upload\x18\x03 \x01(\bR\bisUpload\x12?\n" +
 	"\x1cselected_at_unix_nanoseconds\x18\x04 \x01(\x03R\x19selectedAtUnixNanoseconds\x12$\n" +
 	"\x0eis_only_staged\x18\x05 \x01(\bR\fisOnlyStaged\x12!\n" +
-	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"T\n" +
+	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"\x9a\x01\n" +
 	"\x0fHoldingsRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"\xd2\x01\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12%\n" +
+	"\x0eomits_manifest\x18\x03 \x01(\bR\romitsManifest\x12\x1d\n" +
+	"\n" +
+	"is_blocked\x18\x04 \x01(\bR\tisBlocked\"\xb7\x01\n" +
 	"\x10HoldingsResponse\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x129\n" +
 	"\bholdings\x18\x02 \x03(\v2\x1d.rackswarm.replica.v1.HoldingR\bholdings\x12\x1a\n" +
-	"\bmanifest\x18\x03 \x01(\fR\bmanifest\x12\x1f\n" +
-	"\vlacks_space\x18\n" +
-	" \x01(\bR\n" +
-	"lacksSpace\"\x9b\x02\n" +
+	"\bmanifest\x18\x03 \x01(\fR\bmanifestJ\x04\b\n" +
+	"\x10\v\"\xd6\x02\n" +
 	"\aHolding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12$\n" +
@@ -769,7 +797,10 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"is_lasting\x18\x05 \x01(\bR\tisLasting\x125\n" +
 	"\x17is_evicted_with_consent\x18\x06 \x01(\bR\x14isEvictedWithConsent\x12!\n" +
-	"\fis_unchecked\x18\a \x01(\bR\visUnchecked\"\x8e\x01\n" +
+	"\fis_unchecked\x18\a \x01(\bR\visUnchecked\x12\x1c\n" +
+	"\n" +
+	"is_at_risk\x18\b \x01(\bR\bisAtRisk\x12\x1b\n" +
+	"\tis_needed\x18\t \x01(\bR\bisNeeded\"\x8e\x01\n" +
 	"\x0eRetentionLease\x12!\n" +
 	"\frequester_id\x18\x01 \x01(\x06R\vrequesterId\x12)\n" +
 	"\x10manifest_digests\x18\x02 \x03(\fR\x0fmanifestDigests\x12\x1a\n" +

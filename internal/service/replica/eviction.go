@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/replica/replicapb"
+	"rackswarm/internal/support/wakeup"
+)
+
+// A node evicts a retained release only on evidence that it is not the last copy. It first marks its own copy
+// as at risk, and then asks another node for an unmarked one. That node does the same before its own eviction,
+// and then finds the first copy marked or deleted. So evictions leave one copy in any order, without a pin.
+
+const (
+	// MaxVerifierCount limits the nodes that are asked in turn to reread a release, each at minVerifiedBytesPerSecond or faster.
+	MaxVerifierCount          = 3
+	minVerifiedBytesPerSecond = 100e6
+	// Two nodes that have found each other's copy marked repeat the question after a random delay of up to maxMarkDelay.
+	maxMarkDelay        = 200 * time.Millisecond
+	maxMarkAttemptCount = 5
+	// blockingDuration is how long an origin remembers a request with is_blocked, which the server repeats.
+	blockingDuration = 30 * time.Second
+)
+
+// evictionTable is safe for concurrent use. The zero value is empty.
+type evictionTable struct {
+	mutex sync.Mutex
+	// markCounts has, by manifest digest, the number of running evictions on this node.
+	markCounts map[manifest.Digest]int
+	// blockingTimes has, by manifest digest, the time of the last request with is_blocked.
+	blockingTimes map[manifest.Digest]time.Time
+}
+
+func (t *evictionTable) addMarks(manifestDigest manifest.Digest, count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.markCounts == nil {
+		t.markCounts = map[manifest.Digest]int{}
+	}
+	if t.markCounts[manifestDigest] += count; t.markCounts[manifestDigest] == 0 {
+		delete(t.markCounts, manifestDigest)
+	}
+}
+
+func (t *evictionTable) listMarked() []manifest.Digest {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.markCounts))
+}
+
+func (t *evictionTable) recordBlocking(manifestDigest manifest.Digest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.blockingTimes == nil {
+		t.blockingTimes = map[manifest.Digest]time.Time{}
+	}
+	t.blockingTimes[manifestDigest] = time.Now()
+}
+
+// ListBlocking returns, in ascending order, the manifest digests of the releases whose last copy occupies space that a server needs.
+func (s *Set) ListBlocking() []manifest.Digest {
+	t := &s.evictions
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.blockingTimes, func(_ manifest.Digest, requestTime time.Time) bool { return time.Since(requestTime) > blockingDuration })
+	return slices.SortedFunc(maps.Keys(t.blockingTimes), func(a, b manifest.Digest) int { return slices.Compare(a[:], b[:]) })
+}
+
+// queryCopy returns the holdings of the node at address that have the manifest of release, if the node has applied its commit.
+func (s *Set) queryCopy(ctx context.Context, address string, release *Holding, isBlocked bool) ([]Holding, error) {
+	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
+	defer cancel()
+	request, response := &replicapb.HoldingsRequest{ManifestDigest: release.ManifestDigest[:], OmitsManifest: true, IsBlocked: isBlocked}, &replicapb.HoldingsResponse{}
+	if err := s.config.Dialer.Call(ctx, address, holdingsPath, request, response, maxHoldingsResponseSize); err != nil {
+		return nil, err
+	}
+	return decodeHoldingsSince(response, release.Position)
+}
+
+// markAndConfirm marks the local copy of release, and keeps the mark until endEviction if the node at address then has a complete
+// and unmarked one for which isKept holds. Otherwise endEviction is nil.
+func (s *Set) markAndConfirm(ctx context.Context, address string, release *Holding, isKept func(Holding) bool) (endEviction func()) {
+	removeMark := func() { s.evictions.addMarks(release.ManifestDigest, -1) }
+	for range maxMarkAttemptCount {
+		s.evictions.addMarks(release.ManifestDigest, 1)
+		holdings, _ := s.queryCopy(ctx, address, release, false) // Another node may answer.
+		if slices.ContainsFunc(holdings, func(holding Holding) bool { return holding.IsComplete && !holding.isAtRisk && isKept(holding) }) {
+			return removeMark
+		}
+		removeMark()
+		if !slices.ContainsFunc(holdings, func(holding Holding) bool { return holding.IsComplete && holding.isAtRisk }) || !wakeup.Sleep(ctx, rand.N(maxMarkDelay)) {
+			break
+		}
+	}
+	return nil
+}
+
+// ConfirmCopy has the node at address reread release, and returns nil unless that copy is intact and isKept holds for it.
+// The caller may then delete the local copy, and calls endEviction once it has, or will not.
+func (s *Set) ConfirmCopy(ctx context.Context, address string, release *Holding, isKept func(Holding) bool) (endEviction func()) {
+	rereadCtx, cancel := context.WithTimeout(ctx, surveyTimeout+time.Duration(release.SizeBytes/minVerifiedBytesPerSecond)*time.Second)
+	defer cancel()
+	if requestVerifiedLease(rereadCtx, s.config.Dialer, address, release.ManifestDigest) != nil {
+		return nil
+	}
+	return s.markAndConfirm(ctx, address, release, isKept)
+}
+
+// ConfirmEviction implements storage.EvictionCheck.
+func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEviction func(), err error) {
+	s.applyMutex.Lock() // The engine may have the policy of a plan that Apply has yet to store.
+	plan := s.plan.Load()
+	s.applyMutex.Unlock()
+	retained := slices.DeleteFunc(plan.ListRetained(), func(holding Holding) bool { return holding.GetID() != id })
+	if len(retained) == 0 {
+		return func() {}, nil
+	}
+	release := &retained[0]
+	origins := s.surveyOrigins(ctx, release, false)
+	for _, address := range origins.holderAddresses {
+		// An origin scrubs its copy, and could not reread it for every server.
+		if endEviction = s.markAndConfirm(ctx, address, release, func(Holding) bool { return true }); endEviction != nil {
+			return endEviction, nil
+		}
+	}
+	if !origins.needsLastCopy(retained) {
+		return func() {}, nil
+	}
+	// A copy that only a lease keeps does not replace a lasting one.
+	isLasting := slices.ContainsFunc(retained, func(holding Holding) bool { return holding.IsLasting })
+	isKept := func(holding Holding) bool {
+		return (holding.IsLasting || holding.isNeeded && !isLasting) && holding.IsCurrentIn(plan.State)
+	}
+	for _, address := range s.findServers(ctx, release, isKept) {
+		if endEviction = s.ConfirmCopy(ctx, address, release, isKept); endEviction != nil {
+			return endEviction, nil
+		}
+	}
+	if len(origins.holdings) > 0 {
+		s.surveyOrigins(ctx, release, true)
+	}
+	return nil, fmt.Errorf("no other node confirms a copy of rollback release %q of channel %q, which this server keeps until an origin has it", release.Name, release.Channel)
+}
+
+// originSurvey is what the origins have answered about one release.
+type originSurvey struct {
+	holdings        []Holding
+	holderAddresses []string
+	// hasEveryAnswer is set if the node knows an origin, and all have answered.
+	hasEveryAnswer bool
+}
+
+func (s *Set) surveyOrigins(ctx context.Context, release *Holding, isBlocked bool) (survey originSurvey) {
+	var mutex sync.Mutex
+	answerCount := 0
+	originCount := s.config.CallPeers(ctx, true, func(ctx context.Context, origin topology.Member) {
+		holdings, err := s.queryCopy(ctx, origin.Address, release, isBlocked)
+		if err != nil {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		answerCount, survey.holdings = answerCount+1, append(survey.holdings, holdings...)
+		if slices.ContainsFunc(holdings, func(holding Holding) bool { return holding.IsComplete }) {
+			survey.holderAddresses = append(survey.holderAddresses, origin.Address)
+		}
+	})
+	survey.hasEveryAnswer = originCount > 0 && answerCount == originCount
+	return survey
+}
+
+// needsLastCopy reports whether some server must keep a release that no origin has confirmed, and that this one retains as local.
+// It is false if --allow-eviction or --retain-releases gives the release up.
+func (o originSurvey) needsLastCopy(local []Holding) bool {
+	switch {
+	case slices.ContainsFunc(o.holdings, func(holding Holding) bool { return holding.IsEvictedWithConsent }):
+		return false
+	case slices.ContainsFunc(o.holdings, func(holding Holding) bool { return holding.isNeeded }):
+		return true
+	case o.hasEveryAnswer: // The origins are past any lease.
+		return len(o.holdings) > 0 && slices.ContainsFunc(local, func(holding Holding) bool { return !holding.isDisplaced })
+	}
+	return slices.ContainsFunc(local, func(holding Holding) bool { return holding.isNeeded })
+}
+
+// findServers returns the addresses of up to MaxVerifierCount servers with a complete copy of release for which isKept holds.
+func (s *Set) findServers(ctx context.Context, release *Holding, isKept func(Holding) bool) (addresses []string) {
+	var mutex sync.Mutex
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.config.CallPeers(ctx, false, func(ctx context.Context, server topology.Member) {
+		holdings, _ := s.queryCopy(ctx, server.Address, release, false) // Another node may answer.
+		mutex.Lock()
+		defer mutex.Unlock()
+		if len(addresses) < MaxVerifierCount && slices.ContainsFunc(holdings, func(holding Holding) bool { return holding.IsComplete && isKept(holding) }) {
+			if addresses = append(addresses, server.Address); len(addresses) == MaxVerifierCount {
+				cancel()
+			}
+		}
+	})
+	return addresses
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/credentials/credentialstest"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/transport"
+)
+
+// testHolder is a node that retains v1 and v2, and answers the requests of RegisterHoldings.
+type testHolder struct {
+	*Set
+
+	member               topology.Member
+	isDeleted, isDamaged atomic.Bool // of v1
+	stop                 func()
+}
+
+// startHolders returns nodes that know each other. The first originCount are origins.
+func startHolders(t *testing.T, originCount, serverCount int) (holders []*testHolder) {
+	t.Helper()
+	credentials := credentialstest.NewFleet(t).Node
+	var members []topology.Member
+	for index := range originCount + serverCount {
+		listener, err := transport.Listen(t.Context(), "127.0.0.1:0", transport.Options{})
+		require.NoError(t, err)
+		h := &testHolder{member: topology.Member{Address: listener.Addr().String(), IsOrigin: index < originCount}}
+		h.Set = NewSet(Config{
+			Dialer: transport.NewDialer(credentials, transport.Options{}), RetainedReleaseCount: 2,
+			ListPeers:    func() []topology.Member { return slices.Delete(slices.Clone(members), index, index+1) },
+			VerifyStored: func(context.Context, manifest.Digest) bool { return !h.isDeleted.Load() && !h.isDamaged.Load() },
+		})
+		f := newDecisionFixture("a")
+		f.rollOutReleases("a", "v1", "v2")
+		h.plan.Store(&Plan{State: f.state, config: &h.config, channels: f.channels, list: f.list})
+		h.isListLoaded.Store(true)
+		server, routes := transport.NewServer(credentials, slog.New(slog.DiscardHandler)), http.NewServeMux()
+		server.HandleHTTP(routes)
+		h.RegisterHoldings(routes, func() []manifest.Digest {
+			return slices.DeleteFunc([]manifest.Digest{computeID("manifest of v1")}, func(manifest.Digest) bool { return h.isDeleted.Load() })
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { _ = server.Serve(ctx, listener) })
+		h.stop = func() {
+			cancel()
+			running.Wait()
+			h.config.Dialer.Close()
+		}
+		t.Cleanup(h.stop)
+		holders, members = append(holders, h), append(members, h.member)
+	}
+	return holders
+}
+
+func (h *testHolder) evictRelease(ctx context.Context) error {
+	endEviction, err := h.ConfirmEviction(ctx, computeID("v1"))
+	if err == nil {
+		h.isDeleted.Store(true)
+		endEviction()
+	}
+	return err
+}
+
+func TestConcurrentEvictionsLeaveOneCopy(t *testing.T) {
+	holders := startHolders(t, 0, 8)
+	for remaining := holders; len(remaining) > 1; {
+		var evictions sync.WaitGroup
+		for _, holder := range remaining {
+			evictions.Go(func() { _ = holder.evictRelease(t.Context()) })
+		}
+		evictions.Wait()
+		remaining = slices.DeleteFunc(slices.Clone(remaining), func(holder *testHolder) bool { return holder.isDeleted.Load() })
+		require.NotEmpty(t, remaining)
+	}
+	for _, holder := range holders {
+		if !holder.isDeleted.Load() {
+			require.ErrorContains(t, holder.evictRelease(t.Context()), `rollback release "v1"`)
+		}
+	}
+}
+
+func TestEvictionReliesOnNoCopyThatIsDamagedMarkedOrSilent(t *testing.T) {
+	holders := startHolders(t, 0, 4)
+	holders[1].isDamaged.Store(true)
+	holders[2].evictions.addMarks(computeID("manifest of v1"), 1)
+	holders[3].stop()
+	require.Error(t, holders[0].evictRelease(t.Context()))
+	holders[1].isDamaged.Store(false)
+	require.NoError(t, holders[0].evictRelease(t.Context()))
+}
+
+func TestServerWithTheLastCopyRequestsItsRefill(t *testing.T) {
+	holders := startHolders(t, 1, 1)
+	origin, server := holders[0], holders[1]
+	origin.isDeleted.Store(true)
+	require.Error(t, server.evictRelease(t.Context()))
+	require.Equal(t, []manifest.Digest{computeID("manifest of v1")}, origin.ListBlocking())
+	origin.isDeleted.Store(false)
+	require.NoError(t, server.evictRelease(t.Context()))
+}
+
+func TestRefillLeaseLapsesOnlyWhileEveryOriginAnswers(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		holders, now := startHolders(t, 1, 1), time.Now()
+		origin, server := holders[0], holders[1]
+		plan := server.plan.Load()
+		require.True(t, server.leases.grantLease(newLeaseRequest(1, false, computeID("manifest of v1")), plan.ListRetained(), now))
+		if isStopped {
+			origin.stop()
+		}
+		server.extendRefillLeases(t.Context(), now.Add(LeaseDuration))
+		leasedIDs := server.leases.addLeasedReleases(plan.channels, now.Add(LeaseDuration+time.Minute))[0].leasedIDs
+		require.Equal(t, isStopped, len(leasedIDs) > 0)
+	}
+}

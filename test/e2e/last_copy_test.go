@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startFleetWithFullServers returns a fleet whose first three servers are stopped, hold v1 and v2, and have no room for
+// the active release v3. The fourth server holds only v3.
+func startFleetWithFullServers(t *testing.T, agentArgs ...string) (fleet *Fleet, fullAgents []*Node) {
+	t.Helper()
+	fleet = StartFleet(t, 3, agentArgs...)
+	fullAgents = slices.Clone(fleet.Agents)
+	for _, agent := range fullAgents {
+		restartOnSmallDisk(t, agent, 2*largeSize+largeSize/2)
+	}
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
+	for _, agent := range fullAgents {
+		agent.Stop()
+	}
+	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1")
+	fleet.StartAgent("ams", "r1")
+	waitForServerCounts(t, fleet, 1, 0)
+	return fleet, fullAgents
+}
+
+// waitForServerCounts returns once activeCount servers run v3, and blockedCount keep v1 as its last copy.
+func waitForServerCounts(t *testing.T, fleet *Fleet, activeCount, blockedCount int) {
+	t.Helper()
+	WaitUntil(t, fmt.Sprintf("%d servers run v3, and %d keep the last copy of v1", activeCount, blockedCount), func() bool {
+		actualActiveCount, actualBlockedCount := 0, 0
+		for _, server := range fleet.GetStatus().Servers {
+			if server.ActiveRelease == "v3" {
+				actualActiveCount++
+			} else if strings.Contains(server.Reason, "disk is full") && strings.Contains(server.Reason, `no other node confirms a copy of rollback release "v1"`) {
+				actualBlockedCount++
+			}
+		}
+		require.LessOrEqual(t, actualActiveCount, activeCount, "a server has evicted the last copy")
+		return actualActiveCount == activeCount && actualBlockedCount == blockedCount
+	})
+}
+
+func startNodes(nodes []*Node) {
+	for _, node := range nodes {
+		node.Start()
+	}
+}
+
+func TestOneServerKeepsTheLastCopyWhileTheOriginIsDown(t *testing.T) {
+	t.Parallel()
+	fleet, fullAgents := startFleetWithFullServers(t, "--retain-releases", "3")
+	origin := fleet.Origins[0]
+	origin.Stop()
+	origin.EraseDataDirectory()
+	startNodes(fullAgents)
+	waitForServerCounts(t, fleet, 3, 1)
+	origin.Start()
+	waitForServerCounts(t, fleet, 4, 0)
+	waitForHolders(t, fleet, 1, "v1")
+}
+
+func TestOneServerKeepsTheLastCopyWhileTheDiskOfTheOriginHasFailed(t *testing.T) {
+	t.Parallel()
+	fleet, fullAgents := startFleetWithFullServers(t)
+	origin := fleet.Origins[0]
+	fleet.MustRun("pause")
+	disk := restartOnVolume(t, origin, "ext4") // It is empty.
+	origin.WaitForStderr("servers keep rollback releases until their refill")
+	startNodes(fullAgents)
+	fleet.WaitUntilRegistered()
+	disk.abortJournal()
+	fleet.MustRun("resume")
+	waitForServerCounts(t, fleet, 3, 1)
+
+	// A lower --retain-releases is the operator's consent.
+	for _, server := range fleet.GetStatus().Servers {
+		if index := slices.IndexFunc(fullAgents, func(agent *Node) bool { return agent.Name == server.Name }); server.ActiveRelease != "v3" {
+			fullAgents[index].Stop()
+			fullAgents[index].Args = append(fullAgents[index].Args, "--retain-releases", "1")
+			fullAgents[index].Start()
+		}
+	}
+	waitForServerCounts(t, fleet, 4, 0)
+}
+
+func TestFullServersNeedNoOriginToEvictWhatTheirSwitchExpires(t *testing.T) {
+	t.Parallel()
+	fleet, fullAgents := startFleetWithFullServers(t)
+	fleet.Origins[0].Stop()
+	startNodes(fullAgents)
+	waitForServerCounts(t, fleet, 4, 0)
+}
+
+func TestFullServersEvictWhatTheOriginHoldsOrHasExpired(t *testing.T) {
+	t.Parallel()
+	for _, retainedCount := range []string{"2", "3"} {
+		t.Run(retainedCount, func(t *testing.T) {
+			t.Parallel()
+			fleet, fullAgents := startFleetWithFullServers(t, "--retain-releases", "3")
+			origin := fleet.Origins[0]
+			origin.Stop()
+			origin.Args = append(origin.Args, "--retain-releases", retainedCount)
+			origin.Start()
+			startNodes(fullAgents)
+			waitForServerCounts(t, fleet, 4, 0)
+		})
+	}
+}
+
+func TestOriginsThatEvictAtTheSameTimeDeleteTheOldestRelease(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	var smallOrigins []*Node
+	for range 2 {
+		origin := fleet.StartOrigin("ams")
+		fleet.WaitUntilRegistered()
+		restartOnSmallDisk(t, origin, 3*largeSize+largeSize/2)
+		smallOrigins = append(smallOrigins, origin)
+	}
+	fleet.WaitUntilRegistered()
+	waitForHolders(t, fleet, 3, publishSequence(t, fleet, 1, 3, largeSize)...)
+	for _, origin := range smallOrigins {
+		origin.SendSignal(syscall.SIGSTOP)
+	}
+	waitForLossOfFirstRelease(t, fleet, 2)
+	publishSequence(t, fleet, 4, 4, largeSize, "--copies", "1")
+	for _, origin := range smallOrigins {
+		origin.SendSignal(syscall.SIGCONT)
+	}
+	waitForHolders(t, fleet, 3, "v2", "v3", "v4")
+}
