@@ -19,6 +19,12 @@ That [throttled healthy sites](stopped-servers-throttled-healthy-sites.md) behin
 - A share of at least a half still halves healthy sites, and allows 1.5 times the cap.
 - Exits that the trackers record cover neither a crash nor a power loss.
 
-**Untried.** A share only for silent servers that a tracker still sees. That would cover partitions in which both sides reach the same trackers.
+**Why the trackers cannot decide it.** At most one side of a partition reaches them.
 
-**Expected failure.** `TestCapsCoverBothSchedulersOfAPartitionedRack`: 2.00 times the cap of a rack uplink or a site link.
+1. That side sees what it would if the other servers had lost power, and then it must use the whole cap, or healthy servers are throttled.
+2. So the other side may use nothing.
+3. That side sees what it would if the trackers and some servers were down. Then it must keep downloading, since no download may need a tracker.
+
+The cap, the rate of healthy servers and the independence from trackers so conflict. The excess loses no data, is at most one cap for each side, and still yields to other traffic, whereas the alternatives stall a rollout without any partition.
+
+**Expected failure.** `TestCapsCoverBothSchedulersOfAPartitionedRack` and `TestCapCoversServersThatRestartBehindAPartition`: 2.00 times the cap of a rack uplink or a site link.

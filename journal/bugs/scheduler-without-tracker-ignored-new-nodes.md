@@ -11,6 +11,9 @@ A permit for an unknown source is charged to every site link, and to the share o
 
 **Cost.** After each change of the membership, every node without a tracker receives the whole list once. A peer of an earlier version sends none.
 
-**What remains.** If no node that the scheduler knows has a tracker, it learns nothing, and a new site still stalls under a cap. Permits without its session would let each scheduler of a partitioned site exceed the cap. `TestSiteThatItsOnlySourceDoesNotKnowDownloadsUnderACap` is an expected failure.
+**If no known peer has a tracker.** The new site's scheduler dials this one, and states its address. So a node without a tracker also gossips with one connected peer that its list lacks.
+Permits without a session were rejected, since each scheduler of a partitioned site would then grant the whole cap.
 
-**Tests.** `TestSwarmWithoutATrackerLearnsNewMembersFromAConnectedPeer`, `TestPermitsForAnUnknownSourceAreCapped`.
+**What remains.** The new site waits while neither side reaches a tracker, since only a peer with one supplies its list.
+
+**Tests.** `TestSwarmWithoutATrackerLearnsNewMembersFromAConnectedPeer`, `TestPermitsForAnUnknownSourceAreCapped`, and `TestSiteThatItsOnlySourceDoesNotKnowDownloadsUnderACap` on real processes.

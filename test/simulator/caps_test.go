@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -164,6 +163,14 @@ func TestSiteLinkCapCoversSeparatedImportersOfASplitSite(t *testing.T) {
 	f.requireRateAtCap(f.links["s1:s2"].out)
 }
 
+// expectDoubledCap is requireRateAtCap as the expected failure of a link with two schedulers.
+func (f testFleet) expectDoubledCap(capped *link) {
+	f.t.Helper()
+	capMultiple := f.measureCapMultiple(capped)
+	require.Greater(f.t, capMultiple, 0.9)
+	expectMissedTarget(f.t, "times the cap", capMultiple, 1.1, 2.1)
+}
+
 func TestCapsCoverBothSchedulersOfAPartitionedRack(t *testing.T) {
 	for flag, linkName := range map[string]string{"--rack-uplink": "s2-r1", "--site-link": "s1:s2"} {
 		t.Run(flag, func(t *testing.T) {
@@ -176,7 +183,7 @@ func TestCapsCoverBothSchedulersOfAPartitionedRack(t *testing.T) {
 			isSeparated := func(end *server) bool { return scenario.MatchName([]string{"s1-r2-*", "s2-r1-0[34]"}, end.Name) }
 			f.isDropped = func(c *connection, _ int) bool { return isSeparated(c.ends[0]) != isSeparated(c.ends[1]) }
 			f.advance(2 * capPeriod)
-			expectMissedTarget(t, "times the cap", f.measureCapMultiple(f.links[linkName].in), 1.1, 2.1)
+			f.expectDoubledCap(f.links[linkName].in)
 		})
 	}
 }
@@ -208,18 +215,39 @@ func TestCappedLinksAreFullAfterServersAndTheirSchedulerExit(t *testing.T) {
 	}
 }
 
-// No node of s1 reaches a tracker, so none can tell its scheduler of s2.
-func TestSiteThatItsOnlySourceDoesNotKnowDownloadsUnderACap(t *testing.T) {
+func TestRackUsesItsWholeCapAfterServersExit(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, 1, `fleet.offline = ["s2-*"]`)
-	complete := f.fleet
-	f.setMembership("s2-*")
-	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--site-link"}, Share: capShare})
+	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 2", "topology.servers_per_rack = 4", `release.size = "100MiB"`)
+	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--rack-uplink"}, Share: capShare})
+	f.publishVersion("v1")
+	for _, machine := range f.servers {
+		if scenario.MatchName([]string{"s1-r2-0[234]"}, machine.Name) && !machine.node.IsScheduler() {
+			machine.kill()
+		}
+	}
+	f.advance(capPeriod)
+	f.requireRateAtCap(f.links["s1-r2"].in)
+}
+
+func TestCapCoversServersThatRestartBehindAPartition(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 3", "topology.servers_per_rack = 4", `fleet.offline = ["s1-r2-*"]`, `release.size = "100MiB"`)
 	f.completeFirstRollout()
-	f.fleet = complete
+	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--rack-uplink"}, Share: capShare})
 	f.runStep(scenario.Step{Action: "start"})
-	f.advance(time.Minute)
-	server := f.serversByName["s2-r1-01"]
-	f.findScheduler("s2")
-	knownissue.ExpectFailure(t, "the new site receives nothing", server.computeShare(f.newest.files) == 0)
+	f.advance(2 * time.Second)
+	// Half of s1-r2 exits, and restarts on the side of the partition without the scheduler.
+	separatedRack := "s1-r3-*"
+	if scenario.MatchName([]string{separatedRack}, f.findScheduler("s1")) {
+		separatedRack = "s1-r1-*"
+	}
+	isSeparated := func(end *server) bool { return scenario.MatchName([]string{separatedRack, "s1-r2-0[34]"}, end.Name) }
+	require.False(t, isSeparated(f.serversByName[f.findScheduler("s1")]))
+	f.serversByName["s1-r2-03"].kill()
+	f.serversByName["s1-r2-04"].kill()
+	f.advance(time.Second)
+	f.isDropped = func(c *connection, _ int) bool { return isSeparated(c.ends[0]) != isSeparated(c.ends[1]) }
+	f.runStep(scenario.Step{Action: "start"})
+	f.advance(2 * capPeriod)
+	f.expectDoubledCap(f.links["s1-r2"].in)
 }

@@ -66,7 +66,9 @@ type gossip struct {
 	peers   *peerDirectory
 	// callPeer calls handleRequest at address.
 	callPeer func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error)
-	logger   *slog.Logger
+	// listUnlistedPeers is exchange.Exchange.ListUnlistedPeers.
+	listUnlistedPeers func() []topology.Member
+	logger            *slog.Logger
 
 	// catchUp closes caughtUp, and recordConfirmed once it has caught up with a record in the ledger.
 	caughtUp, recordConfirmed chan struct{}
@@ -79,7 +81,7 @@ type gossip struct {
 	lastCaller atomic.Pointer[string]
 }
 
-// newGossip returns a gossip without callPeer. Call it before the ledger can receive a record.
+// newGossip returns a gossip without callPeer and listUnlistedPeers. Call it before the ledger can receive a record.
 func newGossip(ledger *record.Ledger, session trackerSession, peers *peerDirectory, logger *slog.Logger) *gossip {
 	return &gossip{
 		ledger: ledger, session: session, peers: peers, logger: logger, caughtUp: make(chan struct{}), recordConfirmed: make(chan struct{}),
@@ -110,6 +112,9 @@ func (g *gossip) run(ctx context.Context) {
 			g.ledger.RetryStore()
 			if !g.session.IsConnected() || isRestartedWitness && time.Since(g.startedAt) < witnessGossipPeriod || rand.N(connectedGossipInterval) < gossipInterval {
 				targets = g.peers.selectPeriodicTargets()
+			}
+			if !g.session.IsConnected() { // A node that has joined since may be the only one with a tracker.
+				targets = append(targets, samplePeers(g.listUnlistedPeers(), 1)...)
 			}
 		}
 		for _, target := range targets {

@@ -77,6 +77,7 @@ func newTestNetwork(t *testing.T, rackCount, rackSize int, session fakeSession) 
 		node.callPeer = func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
 			return network.callPeer(ctx, member.Location, address, request)
 		}
+		node.listUnlistedPeers = func() []topology.Member { return nil }
 		network.nodes[member.Name], node.continuity.HasStartedEmpty = node, false // giveRecord fills the intact disks
 	}
 	return network

@@ -188,6 +188,7 @@ func (n *node) createComponents() (err error) {
 		n.ledger.LimitSize(maxAgentLedgerSize)
 	}
 	n.gossip = newGossip(n.ledger, n.session, n.peers, config.Logger)
+	n.gossip.listUnlistedPeers = n.exchange.ListUnlistedPeers
 	n.gossip.callPeer = func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
 		response := new(agentpb.GossipResponse)
 		return response, n.dialer.Call(ctx, address, GossipPath, request, response, maxGossipResponseSize)

@@ -8,6 +8,7 @@ import (
 
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/exchange/exchangepb"
 	"rackswarm/internal/support/wakeup"
 )
@@ -35,6 +36,18 @@ type controlSession struct {
 	// peerAddress is what the peer advertised when it dialled. It replaces listedAddress, the
 	// peer's address in the membership at that time, which no tracker may be left to update.
 	peerAddress, listedAddress string
+}
+
+// ListUnlistedPeers returns the name and the address of each node that has a session with this one, and that the fleet lacks.
+func (e *Exchange) ListUnlistedPeers() (peers []topology.Member) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for name, session := range e.sessions {
+		if _, isListed := e.fleet.FindMember(name); !isListed && session.peerAddress != "" {
+			peers = append(peers, topology.Member{Name: name, Address: session.peerAddress})
+		}
+	}
+	return peers
 }
 
 // The methods below are called under e.mutex, unless they take it.
