@@ -78,6 +78,35 @@ func TestRepeatedHaltsAreDistinctAndAStaleStateAddsNothing(t *testing.T) {
 	require.Empty(t, recordState(7, 0))
 }
 
+func TestOnlyAFailedRetryIsAnotherFailure(t *testing.T) {
+	t.Parallel()
+	listDetails := func(entry rollout.Entry) (details []string) {
+		for _, event := range listFailures("llm", &rollout.Rollout{Entries: map[string]rollout.Entry{"a": entry}}) {
+			details = append(details, event.Detail)
+		}
+		return details
+	}
+	require.Empty(t, listDetails(rollout.Entry{Phase: rollout.PhaseGranted, Cause: "first output", IsRetry: true}))
+	require.Len(t, listDetails(rollout.Entry{Phase: rollout.PhaseGranted, Cause: "first output", IsRetry: true, Presence: rollout.PresenceLost}), 1)
+	require.Equal(t, []string{"second output"}, listDetails(rollout.Entry{Phase: rollout.PhaseFailed, Cause: "second output"}))
+}
+
+func TestSkippedStepsAreLoggedForTheActiveRelease(t *testing.T) {
+	t.Parallel()
+	newPosition := func(sequence uint64) record.Position { return record.Position{Generation: 1, Sequence: sequence} }
+	describeActivation := func(stagedSelectedPosition record.Position) []string {
+		event := describeCommand("id", &record.Record{State: record.State{
+			Action: record.ActionActivate, ActionChannel: "llm", Position: newPosition(5), Channels: map[string]record.Channel{"llm": {
+				Active: &record.Release{Name: "v2", Position: newPosition(2)}, Plan: &record.Plan{ReleasePosition: newPosition(2)},
+				Staged: &record.Release{Name: "v3", Position: newPosition(3), SelectedPosition: stagedSelectedPosition}, Canaries: []record.Selector{{Server: "a"}},
+			}},
+		}}, nil)
+		return []string{event.Release, event.Detail}
+	}
+	require.Equal(t, []string{"v2", "skips the steps of the plan"}, describeActivation(newPosition(4)))
+	require.Equal(t, []string{"v3", "canaries: a"}, describeActivation(newPosition(5)))
+}
+
 func TestLineEscapesControlCharacters(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, (&Event{Type: TypeServerFailed, Detail: "a\n\x1b[2J"}).FormatLine(), `a\n\x1b[2J`)

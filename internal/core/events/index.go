@@ -1,6 +1,7 @@
 package events
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -53,12 +54,27 @@ func (x *Index) AddEvent(event *Event) (isNew bool) {
 	if x.oldest == nil || CompareEvents(event, x.oldest) < 0 {
 		x.oldest = event
 	}
+	if event.Type == TypeCommand {
+		_, suffix, _ := strings.Cut(event.ID, "-")
+		x.commandSuffixes[suffix] = true
+	}
+	x.UpdateRollout(event)
+	return true
+}
+
+// ClearEvents removes every event from x, but keeps the summary of each rollout whose result is yet to be derived.
+func (x *Index) ClearEvents() {
+	rollouts := x.rollouts
+	maps.DeleteFunc(rollouts, func(_ rolloutKey, summary rolloutSummary) bool { return summary.result != nil })
+	*x = *NewIndex()
+	x.rollouts = rollouts
+}
+
+// UpdateRollout lets the later events of a rollout depend on event, which may have expired. It does not add event.
+func (x *Index) UpdateRollout(event *Event) {
 	key := rolloutKey{event.Channel, event.Position}
 	summary := x.rollouts[key]
 	switch event.Type {
-	case TypeCommand:
-		_, suffix, _ := strings.Cut(event.ID, "-")
-		x.commandSuffixes[suffix] = true
 	case TypeRolloutStarted:
 		summary.start = event
 	case TypeRolloutSucceeded, TypeRolloutRolledBack, TypeRolloutSuperseded:
@@ -71,7 +87,6 @@ func (x *Index) AddEvent(event *Event) (isNew bool) {
 	if summary != (rolloutSummary{}) {
 		x.rollouts[key] = summary
 	}
-	return true
 }
 
 // LinkEvent sets the RecordedAt and the PreviousID with which event follows every event of x.

@@ -116,12 +116,19 @@ func inferAction(channel record.Channel, release *record.Release) record.Action 
 	}
 }
 
+// addsCanaries reports whether state, of record.ActionActivate, concerns the staged release. Otherwise it has promoted that, or skipped the steps of the active one.
+func addsCanaries(state *record.State) bool {
+	channel := state.GetChannel(state.ActionChannel)
+	plan := channel.GetPlan()
+	return len(channel.Canaries) > 0 && (plan == nil || len(plan.Steps) > 0 || channel.Staged.SelectedPosition == state.Position)
+}
+
 // findActionRelease returns the release that the action of state concerns, or nil.
 func findActionRelease(state *record.State) *record.Release {
 	switch channel := state.GetChannel(state.ActionChannel); {
 	case state.Action == record.ActionUpload:
 		return channel.GetNewestUpload()
-	case state.Action == record.ActionStage, state.Action == record.ActionActivate && len(channel.Canaries) > 0:
+	case state.Action == record.ActionStage, state.Action == record.ActionActivate && addsCanaries(state):
 		return channel.Staged
 	case state.Action == record.ActionPublish, state.Action == record.ActionDeploy, state.Action == record.ActionRollback, state.Action == record.ActionActivate:
 		return channel.Active
@@ -152,8 +159,10 @@ func describeAction(state *record.State) string {
 	case record.ActionUpload:
 		return "not committed"
 	case record.ActionActivate:
-		if len(channel.Canaries) > 0 {
+		if addsCanaries(state) {
 			return "canaries: " + describeSelectors(channel.Canaries)
+		} else if channel.Staged != nil {
+			return "skips the steps of the plan"
 		}
 	case record.ActionDeploy:
 		var steps []string

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -83,6 +84,23 @@ func TestSearchFindsFailureInSecondChannelOfServer(t *testing.T) {
 	snapshot.State.Channels["tts"] = record.Channel{Active: v2}
 	for _, query := range []string{"search=hook+failed", "search=gpu-1", "search=gpu&state=failed"} {
 		require.Regexp(t, `Servers 1 of 1 .* gpu-1 in tts ams/r1 failed v2`, readPage(t, newMockSource(snapshot), "servers?"+query))
+	}
+}
+
+func TestSearchCoversChannelsWithoutACard(t *testing.T) {
+	const channelCount = 2 * maxChannelCardCount
+	var servers []fleetstatus.NodeStatus
+	for index := range channelCount {
+		server := fixture.NewServer(fmt.Sprintf("gpu-%02d", index), runsV1)
+		server.Report.Channels[0].Name = fmt.Sprint("model-", index)
+		servers = append(servers, server)
+	}
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, servers...)
+	for _, server := range servers {
+		snapshot.State.Channels[server.Report.Channels[0].Name] = record.Channel{Active: v1}
+	}
+	for _, server := range servers {
+		require.Contains(t, readPage(t, newMockSource(snapshot), "servers?search="+server.Name), fmt.Sprint("Servers 1 of ", channelCount))
 	}
 }
 

@@ -30,10 +30,11 @@ type page struct {
 	Warnings     []fleetstatus.Warning
 	Path         string // of the navigation entry to which the page belongs
 
-	source     Source
-	snapshot   *fleetstatus.Snapshot
-	query      url.Values
-	statusCode int
+	source      Source
+	snapshot    *fleetstatus.Snapshot
+	allChannels []*fleetstatus.Channel
+	query       url.Values
+	statusCode  int
 }
 
 // maxChannelCardCount limits page.Channels to the selected channel and the most urgent others.
@@ -55,7 +56,7 @@ func (p *page) selectChannel(snapshot *fleetstatus.Snapshot) {
 			p.Channels = append(p.Channels, snapshot.DescribeChannel(name))
 		}
 	}
-	if len(p.Channels) > maxChannelCardCount {
+	if p.allChannels = slices.Clone(p.Channels); len(p.Channels) > maxChannelCardCount {
 		p.ChannelNames, p.Channels = names, slices.DeleteFunc(p.Channels, func(channel *fleetstatus.Channel) bool { return channel == p.Channel })
 		slices.SortStableFunc(p.Channels, fleetstatus.CompareChannelUrgency)
 		p.Channels = slices.Insert(p.Channels[:maxChannelCardCount-1], 0, p.Channel)

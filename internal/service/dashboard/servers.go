@@ -58,7 +58,7 @@ func buildServersPage(base *page) (string, any) {
 	}
 	channels := []*fleetstatus.Channel{base.Channel}
 	if view.Search != "" {
-		channels = append(channels, base.Channels...)
+		channels = append(channels, base.allChannels...)
 	}
 	// A server is listed in the first of channels in which it matches, and in each later one in which it has another reason.
 	listedReasons := map[*fleetstatus.NodeStatus][]string{}

@@ -121,7 +121,8 @@ func (l *Log) expireEntries() {
 			l.expired.Position = slices.MaxFunc([]record.Position{l.expired.Position, kept[0].Event.Position}, record.Position.Compare)
 		}
 	}
-	l.entries, l.sizeBytes, l.index, l.isDelivered, l.deliveryIndex, l.needsRewrite = nil, 0, events.NewIndex(), map[string]bool{}, 0, true
+	l.index.ClearEvents()
+	l.entries, l.sizeBytes, l.isDelivered, l.deliveryIndex, l.needsRewrite = nil, 0, map[string]bool{}, 0, true
 	maps.DeleteFunc(l.checkpoints, func(checkpoint int64, _ bool) bool { return checkpoint <= l.expired.RecordedAt.UnixMicro() })
 	for _, retained := range kept {
 		l.addEntry(retained) // It drops the deliveries of expired events, so a Cursor may repeat entries, but skips none.

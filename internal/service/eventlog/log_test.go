@@ -130,6 +130,43 @@ func TestExpiredEventsAreAGapAndNeverReturn(t *testing.T) {
 	require.Len(t, leader.listRolloutEvents(log.index, log.expired.Position), 1)
 }
 
+func TestRolloutWhoseStartHasExpiredHasAResult(t *testing.T) {
+	t.Parallel()
+	for name, isRestarted := range map[string]bool{"same process": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const maxSizeBytes = 4096
+			directory := t.TempDir()
+			log, leader := openTestLog(t, directory, maxSizeBytes), &recorder{}
+			recordActive := func(name string, sequence uint64) {
+				position := record.Position{Sequence: sequence}
+				leader.view.Newest = &record.Record{State: record.State{Position: position, Channels: map[string]record.Channel{"llm": {Active: &record.Release{Name: name, Position: position}}}}}
+				leader.view.Log.State = rollout.State{
+					Version: sequence, RecordPosition: position, Channels: map[string]rollout.Channel{"llm": {Rollouts: []*rollout.Rollout{{Position: position, ReleaseName: name}}}},
+				}
+				log.recordEvents(leader.listRolloutEvents)
+			}
+			recordActive("v1", 1)
+			for sequence := range 50 {
+				recordTestCommand(log, 2+sequence)
+			}
+			if isRestarted {
+				require.NoError(t, log.saveEntries())
+				log, leader = openTestLog(t, directory, maxSizeBytes), &recorder{}
+				recordActive("v1", 1)
+			}
+			recordActive("v2", 100)
+			var actual []string
+			for _, event := range readAllEvents(log) {
+				if event.Release != "" {
+					actual = append(actual, string(event.Type)+" "+event.Release)
+				}
+			}
+			require.Equal(t, []string{"rollout_superseded v1", "rollout_started v2"}, actual)
+		})
+	}
+}
+
 func FuzzLoadLines(f *testing.F) {
 	directory := f.TempDir()
 	f.Add([]byte(`{"event":{"id":"1","type":"command","previous_id":"1"}}`), appendLine(nil, entry{DeliveredID: "1"}))

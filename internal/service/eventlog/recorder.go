@@ -79,7 +79,12 @@ func (r *recorder) listRolloutEvents(index *events.Index, expiredPosition record
 	r.impliedIDs = map[string]bool{}
 	return slices.DeleteFunc(index.ListRolloutEvents(r.view.Log.State, r.view.Newest.GetState()), func(event *events.Event) bool {
 		r.impliedIDs[event.ID] = true
-		return event.Position.Compare(expiredPosition) <= 0 && (previousIDs == nil || previousIDs[event.ID])
+		// No state implies a replacement whose result the index has had.
+		mayHaveExpired := event.Position.Compare(expiredPosition) <= 0 && (previousIDs == nil || previousIDs[event.ID]) && event.Type != events.TypeRolloutSuperseded
+		if mayHaveExpired && !index.HasEvent(event.ID) {
+			index.UpdateRollout(event)
+		}
+		return mayHaveExpired
 	})
 }
 
