@@ -32,6 +32,8 @@ type Rollout struct {
 	awaitsCanaries bool
 	// excusesUnmatched is set if a server whose labels select no variant of Release counts as unavailable.
 	excusesUnmatched bool
+	// failedName is set if Release is the rollback of the plan of that release.
+	failedName string
 }
 
 // newRollout requires that the release called name is active or staged in channel.
@@ -93,6 +95,7 @@ type rolloutProgress struct {
 	excusableCount int
 	// hasUnmatchedServer is set if Rollout.excusesUnmatched has applied to a server, for which the controller keeps waiting.
 	hasUnmatchedServer bool
+	failedName         string // as in Rollout
 	// omitted are the unreachable ephemeral servers, unless they are in servers; see measureProgress.
 	omitted []*fleetstatus.NodeStatus
 }
@@ -114,7 +117,7 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 		return nil, fmt.Errorf("release %q was %w by release %q (%s by %q)", r.Release.Name, ErrSuperseded, successor.ReleaseName, change.Action, change.Operator)
 	}
 	progress := &rolloutProgress{
-		snapshot: snapshot, channel: r.Channel, release: release, status: snapshot.DescribeRollout(r.Channel, release),
+		snapshot: snapshot, channel: r.Channel, release: release, status: snapshot.DescribeRollout(r.Channel, release), failedName: r.failedName,
 		servers: map[fleetstatus.Phase][]*fleetstatus.NodeStatus{}, nodes: map[*fleetstatus.NodeStatus]*fleetstatus.Node{},
 	}
 	var onSelectedReleases []*fleetstatus.Node // in the order of status.Servers
@@ -240,6 +243,11 @@ func (p *rolloutProgress) hasFailedOnRelease(server *fleetstatus.NodeStatus) boo
 	return !node.IsSwitched || !node.IsReverted
 }
 
+// hasLeftFailedRelease reports whether the rollout is the rollback of a plan, which recalls no later canary, and none of canaries runs its release.
+func (p *rolloutProgress) hasLeftFailedRelease(canaries []*fleetstatus.NodeStatus) bool {
+	return p.failedName != "" && !slices.ContainsFunc(canaries, func(server *fleetstatus.NodeStatus) bool { return p.nodes[server].ActiveRelease == p.failedName })
+}
+
 // checkCompletion returns an error if the rollout needs another command in order to complete.
 func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bool, err error) {
 	failed, halted, unavailable := p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseHalted], p.servers[fleetstatus.PhaseUnavailable]
@@ -267,7 +275,7 @@ func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bo
 		return false, errors.New("every selected server is cordoned")
 	case doneCount+len(unavailable)+len(skipped) < p.serverCount:
 		return false, nil
-	case len(skipped) > 0:
+	case len(skipped) > 0 && (doneCount == 0 || !p.hasLeftFailedRelease(skipped)):
 		return false, errors.New("it does not run on the canaries of a later release")
 	case len(cleared) > maxCount, len(cleared) > 0 && len(cleared) == p.serverCount:
 		if !slices.ContainsFunc(cleared, p.hasFailedOnRelease) {

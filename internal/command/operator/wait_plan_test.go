@@ -72,3 +72,15 @@ func TestResultOfAPlanNamesItsUnreachableEphemeralServers(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"b"}, result.UnfinishedServers)
 }
+
+func TestRollbackOfAPlanEndsBesideACanaryOfALaterRelease(t *testing.T) {
+	channel := newPlannedChannel(earlier)
+	channel.Staged, channel.Canaries = later, []record.Selector{{Server: "a"}}
+	canary := fixture.NewServer("a", fixture.WithActive(later, fleetstatus.HookSucceeded))
+	returned := fixture.NewServer("b", fixture.WithActive(channel.GetPlanRollback(), fleetstatus.HookSucceeded))
+	snapshot := fixture.NewSnapshot(channel.ApplyPlanRollback(), canary, returned)
+	fixture.EditRollout(snapshot, channel.GetPlanRollback()).Result = controller.ResultSucceeded
+	result, err := runPlanWait(t, channel, snapshot)
+	require.ErrorContains(t, err, "on 1 of 2 servers, but not on a")
+	require.True(t, result.IsRolledBack)
+}
