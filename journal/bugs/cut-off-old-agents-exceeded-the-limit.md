@@ -1,4 +1,4 @@
-# Old agents behind a partition exceed the limit of their rack
+# Old agents behind a partition exceeded the limit of their rack
 
 **Found by.** A model, as an independent tester.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The controller grants a slot without them, and they need only half of their rack.
 
-**Fix.** None. Run `pause` before the upgrade.
+**Fix.** In an unfinished rollout from before the upgrade, an unreachable old agent that has yet to activate the release holds a slot, unless its host refuses the leader's connection.
 
-**Rejected.** By test: letting an unreachable old agent hold a slot. That kept the limit, but dead old agents then blocked their racks, and `TestActivationWithDeadAndCordonedServersOutlastsTheUpgrade` and `TestTrackerGroupIsUpgradedWhileMostServersAreDown` failed. Untried: the same only for agents whose address does not refuse connections, and that are at least half of their rack.
+**Rejected.** By test: letting an unreachable old agent hold a slot. That kept the limit, but dead old agents then blocked their racks, and `TestActivationWithDeadAndCordonedServersOutlastsTheUpgrade` and `TestTrackerGroupIsUpgradedWhileMostServersAreDown` failed.
 
-**Cost.** None.
+**Cost and limits.** The host of an old agent that is powered off looks cut off, and holds its slot in that rollout until `cordon` or `remove-node`. A firewall that rejects connections looks like an exit.
 
-**Tests.** `TestUnreachableOldAgentOccupiesASlot` is the expected failure.
+**Tests.** `TestUnreachableOldAgentOccupiesASlot`, `TestUnreachableOldAgentDelaysNoReleaseThatItCannotRead`, `TestOnlyARefusedProbeShowsTheExitOfAnOldAgent`.

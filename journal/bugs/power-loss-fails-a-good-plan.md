@@ -4,7 +4,7 @@
 
 **How it shows.** A preemption, a power loss or a partition of over a minute during a bake ends `deploy` as `activation_failed`, and healthy servers roll back.
 
-**Cause.** A release that crashes its host, and a host that fails for another reason, give the same reports.
+**Cause.** A release that crashes its host, and a host that fails for another reason, give the same reports and the same disk. No node can tell these histories apart, so any rule that passes the second passes the first. The same holds without a plan (`TestRolloutResumesAfterOnePowerLoss`). Safety is chosen, and `--max-failures` is the operator's consent to the risk.
 
 **Attempts.**
 

@@ -6,7 +6,12 @@
 
 **Cause.** Only a tracker's session records an exit, so this one looks like a crash.
 
-**Fix.** None. Ignoring a silence that begins during the trackers' outage would let a release that crashes its hosts pass. Announcing the exit to rack peers needs a protocol change, which was not attempted.
+**Why it stays open.** Ignoring a silence that begins during the trackers' outage would let a release that crashes its hosts pass. So would a notice of the exit that rack peers deliver later. These two histories leave the same notice:
+
+1. The agent exits for good during the outage.
+2. The agent restarts during the outage, as for an upgrade, and the release then crashes its host. The new process has reached no tracker, and not every holder of the notice.
+
+The second fails the plan today (`TestCrashAfterAnUnheardRestartFailsAPlan`), and would pass with the notice. Its withdrawal at the next start narrows that case, but cannot exclude it. The notice was rejected on paper: a good plan that rolls back is the safer error.
 
 **Cost and limits.** Three trackers or `--max-failures` avoid it.
 

@@ -132,6 +132,17 @@ func TestCleanExitThatNoTrackerHearsFailsNoGoodPlan(t *testing.T) {
 	knownissue.ExpectFailure(t, "a clean exit while every tracker is down rolls back a good release", w.waitForResult("v2") == rollout.ResultRolledBack)
 }
 
+func TestCrashAfterAnUnheardRestartFailsAPlan(t *testing.T) {
+	w := newWorld(t, 1, nil, 3, 1)
+	w.deployUntilBaking(newRackPlan())
+	w.runFor(time.Second)
+	w.servers[0].side = 1
+	w.servers[0].restartCleanly(0, false)
+	w.servers[0].killProcess()
+	w.restartTrackers(w.backUpTrackers())
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+}
+
 func TestStepWhoseOnlyServerExitsBeforeItsGrantIsStalled(t *testing.T) {
 	w := newWorld(t, 1, nil, 1, 1)
 	w.makeEphemeral(defaultExpireAfter)

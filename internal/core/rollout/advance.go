@@ -26,6 +26,8 @@ const (
 type Input struct {
 	// Fleet is the state of the newest committed record.
 	Fleet record.State
+	// PredatesController is set if agents that predate the controller can read that record.
+	PredatesController bool
 	// Servers has the known subscribers of each channel, in a stable order. It keeps a server that has
 	// expired or left by itself for LossTimeout after its last report, so that no expiry shortens a silence.
 	Servers map[string][]Server

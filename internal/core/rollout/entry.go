@@ -57,6 +57,7 @@ func (e Entry) isMonitored() bool { return e.Phase == PhaseGranted || e.Phase ==
 func (p *pass) applyReports(rollout *Rollout) {
 	hasPlan, isOpen := findPlan(p.channel, rollout.Position) != nil, p.isOpen(rollout)
 	rollout.PredatesCluster = rollout.PredatesCluster || p.input.IsNewCluster
+	rollout.PredatesController = rollout.PredatesController || p.input.PredatesController
 	isLive := p.isUnproven(rollout) || findRelease(p.channel, rollout.Position) != nil
 	for name, entry := range rollout.Entries {
 		if server := p.byName[name]; server == nil {

@@ -122,6 +122,9 @@ func (p *pass) occupiesSlot(rollout *Rollout, server *Server) bool {
 	if server.Report.PredatesController && (server.IsReachable || server.Report.IsHookRunning && !server.isAbsent()) {
 		return server.Report.IsHookRunning
 	}
+	if p.mayClaimSlotUnseen(rollout, server) {
+		return true
+	}
 	if !server.IsReachable {
 		entry := p.getEffectiveEntry(rollout, server.Name)
 		isSuspected := entry.IsSilent() || entry.isMonitored() && entry.Presence != PresenceDeparted

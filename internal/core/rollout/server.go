@@ -80,6 +80,8 @@ type Server struct {
 	HasReport, IsReachable bool
 	// HasDeparted is set after a clean exit, and HasLeft if that has removed the name from the fleet.
 	HasDeparted, HasLeft bool
+	// HasExited is set if the host of an unreachable agent that predates the controller refuses connections to it.
+	HasExited bool
 	// FollowsCleanExit is set if the process before the one that has made Report announced its exit.
 	FollowsCleanExit bool
 	// RemovalPosition is that of the newest record when the leader saw the name leave the fleet, or zero.

@@ -139,6 +139,8 @@ type Rollout struct {
 	HaltClearedPosition record.Position
 	// PredatesCluster is set if an earlier cluster may have granted servers of which this one has no entry.
 	PredatesCluster bool
+	// PredatesController is set if agents that predate the controller can read a record with the release.
+	PredatesController bool
 	// LacksHistory is set if a cluster has started without a state of the rollout, as after the loss of the trackers' disks.
 	LacksHistory bool
 	// Entries, by node name, omits the servers that need no grant, and those that have since loaded a later release.

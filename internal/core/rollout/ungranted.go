@@ -23,6 +23,26 @@ func (p *pass) awaitsUngrantedClaims(server *Server) bool {
 	})
 }
 
+// mayClaimSlotUnseen reports whether server predates the controller, and may activate the release of rollout
+// behind a partition. A rollback to a good release does not wait for it.
+func (p *pass) mayClaimSlotUnseen(rollout *Rollout, server *Server) bool {
+	report := server.Report
+	isPending := report.RunningPosition.Compare(rollout.Position) < 0 && report.FailedPosition.Compare(rollout.Position) < 0
+	mayRun := !server.IsReachable && !server.HasDeparted && !server.HasExited
+	return report.PredatesController && mayRun && isPending && rollout.PredatesController && p.isOpen(rollout) &&
+		p.channel.SelectRelease(server.Member) == findRelease(p.channel, rollout.Position)
+}
+
+// HasLegacyRollout reports whether Server.HasExited may matter.
+func (s State) HasLegacyRollout() bool {
+	for _, channel := range s.Channels {
+		if slices.ContainsFunc(channel.Rollouts, func(rollout *Rollout) bool { return rollout.PredatesController && rollout.Result == ResultNone }) {
+			return true
+		}
+	}
+	return false
+}
+
 // applyUngrantedActivation returns entry with the unfinished activation of an agent that predates the controller.
 func (p *pass) applyUngrantedActivation(rollout *Rollout, server *Server, entry Entry) Entry {
 	report := server.Report

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // mixedRack has four servers and one slot. The first predates the controller, and the others have requested a grant for claimTimeout.
@@ -14,6 +13,8 @@ type mixedRack struct {
 	fleet   record.State
 	servers []Server
 	state   State
+	// hasLaterRecord is set once a command has followed the upgrade.
+	hasLaterRecord bool
 }
 
 func newMixedRack() (rack *mixedRack, old *Server) {
@@ -27,7 +28,7 @@ func newMixedRack() (rack *mixedRack, old *Server) {
 
 // listGrantedIndexes advances the state, through its encoding, and returns the indexes of the servers with a grant.
 func (r *mixedRack) listGrantedIndexes() (indexes []int) {
-	r.state = DecodeState(EncodeState(Advance(r.state, Input{Fleet: r.fleet, Servers: map[string][]Server{"llm": r.servers}})))
+	r.state = DecodeState(EncodeState(Advance(r.state, Input{Fleet: r.fleet, PredatesController: !r.hasLaterRecord, Servers: map[string][]Server{"llm": r.servers}})))
 	for index, server := range r.servers {
 		if r.state.Assign(r.fleet, "llm", server.Member, server.Report).GrantedPosition == r.fleet.Position {
 			indexes = append(indexes, index)
@@ -69,9 +70,29 @@ func TestCrashInAnUngrantedHookIsAFailureUntilItSucceeds(t *testing.T) {
 	require.Zero(t, countFailures())
 }
 
-func TestUnreachableOldAgentOccupiesASlot(t *testing.T) {
-	rack, old := newMixedRack()
+func newRackWithUnreachableOldAgent() (rack *mixedRack, old *Server) {
+	rack, old = newMixedRack()
 	old.Report = rack.servers[1].Report
 	old.Report.PredatesController, old.Report.AwaitedPosition, old.IsReachable, old.SilentTime = true, record.Position{}, false, LossTimeout
-	knownissue.ExpectFailure(t, "old agents behind a partition can run a hook beside a granted server", len(rack.listGrantedIndexes()) > 0)
+	return rack, old
+}
+
+func TestUnreachableOldAgentOccupiesASlot(t *testing.T) {
+	for name, freeSlot := range map[string]func(*mixedRack, *Server){
+		"cordon": func(rack *mixedRack, old *Server) { rack.fleet.CordonedNames = []string{old.Name} },
+		"exit":   func(_ *mixedRack, old *Server) { old.HasExited = true },
+	} {
+		rack, old := newRackWithUnreachableOldAgent()
+		require.Empty(t, rack.listGrantedIndexes())
+		rack.hasLaterRecord = true
+		require.Empty(t, rack.listGrantedIndexes())
+		freeSlot(rack, old)
+		require.Equal(t, []int{1}, rack.listGrantedIndexes(), name)
+	}
+}
+
+func TestUnreachableOldAgentDelaysNoReleaseThatItCannotRead(t *testing.T) {
+	rack, _ := newRackWithUnreachableOldAgent()
+	rack.hasLaterRecord = true
+	require.Equal(t, []int{1}, rack.listGrantedIndexes())
 }

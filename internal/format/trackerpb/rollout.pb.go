@@ -440,6 +440,7 @@ type RolloutChange struct {
 	LacksHistory        bool                   `protobuf:"varint,12,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	MissingCount        uint32                 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	ToleratedCount      uint32                 `protobuf:"varint,14,opt,name=tolerated_count,json=toleratedCount,proto3" json:"tolerated_count,omitempty"`
+	PredatesController  bool                   `protobuf:"varint,15,opt,name=predates_controller,json=predatesController,proto3" json:"predates_controller,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -570,6 +571,13 @@ func (x *RolloutChange) GetToleratedCount() uint32 {
 		return x.ToleratedCount
 	}
 	return 0
+}
+
+func (x *RolloutChange) GetPredatesController() bool {
+	if x != nil {
+		return x.PredatesController
+	}
+	return false
 }
 
 // LoadedPosition is the last successful activation of a server, if no RolloutEntry shows it.
@@ -1139,7 +1147,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xf0\x04\n" +
+	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xa1\x05\n" +
 	"\rRolloutChange\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12\x16\n" +
@@ -1157,7 +1165,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\x15halt_cleared_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12#\n" +
 	"\rlacks_history\x18\f \x01(\bR\flacksHistory\x12#\n" +
 	"\rmissing_count\x18\r \x01(\rR\fmissingCount\x12'\n" +
-	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\"h\n" +
+	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\x12/\n" +
+	"\x13predates_controller\x18\x0f \x01(\bR\x12predatesController\"h\n" +
 	"\x0eLoadedPosition\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xcb\x03\n" +

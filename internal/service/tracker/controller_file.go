@@ -80,8 +80,8 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 		}
 	}
 	// One pass derives the halts, and lists the servers without an attempt as absent.
-	if newest := t.ledger.GetNewest(); state.Version > 0 || newest != nil && newest.PredatesVersion5 {
-		state = rollout.Advance(state, rollout.Input{Fleet: fleet, Servers: t.listControlledServers(time.Now()), ListeningTime: rollout.LossTimeout})
+	if newest := t.ledger.GetNewest(); state.Version > 0 || isLegacyRecord(newest) {
+		state = rollout.Advance(state, rollout.Input{Fleet: fleet, PredatesController: isLegacyRecord(newest), Servers: t.listControlledServers(time.Now()), ListeningTime: rollout.LossTimeout})
 		state.Version++
 	}
 	return state

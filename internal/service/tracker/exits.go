@@ -67,6 +67,11 @@ func (t *Tracker) probeVoters(ctx context.Context, state record.State) map[strin
 		}
 	}
 	t.mutex.Unlock()
+	return t.probeProcesses(ctx, addresses)
+}
+
+// probeProcesses returns the process state at each of addresses, by node name.
+func (t *Tracker) probeProcesses(ctx context.Context, addresses map[string]string) map[string]processState {
 	states := map[string]processState{}
 	var mutex sync.Mutex
 	var probes sync.WaitGroup

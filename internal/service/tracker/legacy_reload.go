@@ -11,11 +11,14 @@ import (
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
 	// legacyClaimTimeout is the time that an agent which predates the controller allows for its switch.
 	legacyClaimTimeout = time.Minute
+	// legacyProbeInterval separates the calls of probeLegacyAgents.
+	legacyProbeInterval = time.Second
 	// legacyWaitPrefix begins the reason that such an agent reports while it waits for a slot, or is halted.
 	legacyWaitPrefix = "rolling activation"
 )
@@ -57,6 +60,34 @@ func (t *Tracker) holdsLegacyClaim(name string, activation activationReport, now
 	claim := t.getOrCreateNode(name).legacyClaims[activation.name]
 	return now.Sub(claim.claimedAt) < legacyClaimTimeout && claim.position.Compare(activation.RunningPosition) > 0 &&
 		claim.position.Compare(activation.FailedPosition) > 0 && !strings.HasPrefix(activation.FailureCause, legacyWaitPrefix)
+}
+
+// isLegacyRecord reports whether agents that predate the controller can read signed, which may be nil.
+func isLegacyRecord(signed *record.Record) bool { return signed != nil && signed.PredatesVersion5 }
+
+// runLegacyProbes updates controller.legacyProcessStates while this tracker leads a rollout from before the upgrade, until ctx is cancelled.
+func (t *Tracker) runLegacyProbes(ctx context.Context) {
+	for wakeup.Sleep(ctx, legacyProbeInterval) {
+		if view := t.group.GetControllerView(); !view.LeaderSince.IsZero() && view.Log.State.HasLegacyRollout() {
+			t.probeLegacyAgents(ctx)
+		}
+	}
+}
+
+// probeLegacyAgents probes the processes of the unreachable agents that predate the controller.
+func (t *Tracker) probeLegacyAgents(ctx context.Context) {
+	addresses := map[string]string{}
+	t.mutex.Lock()
+	for name, listed := range t.controller.listed {
+		if !listed.isReachable && slices.ContainsFunc(listed.status.activations, func(activation activationReport) bool { return activation.PredatesController }) {
+			addresses[name] = listed.member.GetAddress()
+		}
+	}
+	t.mutex.Unlock()
+	states := t.probeProcesses(ctx, addresses)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.controller.legacyProcessStates = states
 }
 
 // recordFirstVersionHello clears its fields unless details have version 1.

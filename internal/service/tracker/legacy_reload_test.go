@@ -40,3 +40,19 @@ func TestClaimOfAnOldAgentOccupiesASlotDuringItsSwitch(t *testing.T) {
 		require.False(t, occupiesSlot(&trackerpb.ChannelDetails{}), "the agent has released its slot")
 	})
 }
+
+func TestOnlyARefusedProbeShowsTheExitOfAnOldAgent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		server := f.startFleet(1)[0]
+		server.details = &trackerpb.Details{Channels: []*trackerpb.ChannelDetails{{Name: record.DefaultChannel, HookState: string(fleetstatus.HookSucceeded)}}}
+		f.advance(reconcileInterval)
+		f.disconnect(server)
+		require.False(t, f.getOnlyControlledServer(f.startedAt).HasExited)
+		for _, state := range []processState{processMayRun, processEnded, processSuspended} {
+			f.processStates = map[string]processState{server.member.Address: state}
+			f.probeLegacyAgents(t.Context())
+			require.Equal(t, state == processEnded, f.getOnlyControlledServer(f.startedAt).HasExited, state)
+		}
+	})
+}
