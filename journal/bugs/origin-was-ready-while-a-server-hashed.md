@@ -8,6 +8,8 @@
 
 **Fix.** `Holding.is_unchecked` marks such a copy, and the origin waits for the result. Older nodes neither send nor read the field.
 
-**Cost and limits.** The slow manifest is **open**: the origin cannot tell that server from one that is down, and a large fleet always has one. It needs a listener that answers before the store is open, which was not attempted. A server whose disk hangs during the check keeps the origin unready, and `/readyz` names it.
+A server that does not answer, since it is down or still loads its manifests, delays readiness if its last report to the trackers has the release.
 
-**Tests.** `TestInventoryFollowsTheFilesOfAClosedRelease` covers the mark, and fails without it. Only the tester's script ran the origin's wait. `TestNewOriginWaitsForAServerThatIsLoadingItsManifests` is an expected failure.
+**Cost and limits.** Such a server, or one whose disk hangs during the check, keeps the origin unready until it answers or `remove-node`, and `/readyz` names it. That needs a retained release without any other holder. A silent server of which no tracker has a report is not awaited, since a large fleet always has one that is down.
+
+**Tests.** `TestInventoryFollowsTheFilesOfAClosedRelease` covers the mark, and `TestNewOriginWaitsForAServerThatIsLoadingItsManifests` the silent server.

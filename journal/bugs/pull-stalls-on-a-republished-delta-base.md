@@ -4,10 +4,10 @@
 
 **How it showed.** With the origin stopped, `pull` of an old streamed release stalled. A server kept the same files, published again under another name, as a delta base.
 
-**Cause.** Not examined.
+**Cause.** The server answered with the manifest, but listed only its rollback releases. `pull` therefore kept the old ID, under which the server offered nothing. A staged release had the same gap.
 
-**Fix.** None; this is **open**, and no fix was attempted.
+**Fix.** The answer lists every kept release with that manifest, and the node serves each until it no longer keeps the files. A request for a release that is served anyway no longer takes one of the eight slots for requested releases.
 
-**Cost and limits.** Pull the later name, or start the origin.
+**Cost and limits.** More than eight concurrent pulls of different releases that are delta bases, or older than a node's 32 newest rollback releases, still take turns. Each repeats its request after a stall of 5 s.
 
-**Tests.** `TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase` is an expected failure.
+**Tests.** `TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase`, `TestRequestForAServedReleaseDisplacesNoOther`

@@ -106,7 +106,15 @@ func TestNewOriginWaitsForAServerThatIsLoadingItsManifests(t *testing.T) {
 		return isReady || strings.Contains(body, "a server may hold it")
 	})
 	require.NotContains(t, agent.ReadStderr(), "node started")
-	knownissue.ExpectFailure(t, "the origin is ready although a starting server holds releases that it lacks", isReady)
+	require.False(t, isReady, "a starting server holds releases that the origin lacks")
+
+	agent.Kill()
+	fleet.WaitUntilServers("is unreachable", func(server ServerStatus) bool { return server.State == "unreachable" })
+	fleet.MustRun("remove-node", agent.Name)
+	WaitUntil(t, "the origin is ready", func() bool {
+		status, _ := fetchPage(t, metricsAddress, "/readyz")
+		return status == http.StatusOK
+	})
 }
 
 func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {

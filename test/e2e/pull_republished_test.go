@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase(t *testing.T) {
@@ -31,10 +29,13 @@ func TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase(t *testing.T) {
 	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.safetensors": model}), "--name", "tuned", "--wait")
 	fleet.Origins[0].Stop()
 
-	result := fleet.Run("pull", "old", "--output-dir", t.TempDir(), "--timeout", "15s", "--json")
-	if result.ExitCode != 0 {
-		require.Contains(t, result.Stdout, "timed_out")
+	expected, err := DescribeTree(source)
+	require.NoError(t, err)
+	for _, name := range []string{"old", "republished"} {
+		output := t.TempDir()
+		require.Contains(t, fleet.MustRun("pull", name, "--output-dir", output, "--timeout", "60s", "--json").Stdout, fmt.Sprintf("%q", name))
+		actual, err := DescribeTree(output)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	}
-	fleet.MustRun("pull", "republished", "--output-dir", t.TempDir())
-	knownissue.ExpectFailure(t, "pull stalls although a server has the files of the release", result.ExitCode != 0)
 }

@@ -72,5 +72,7 @@ func TestRepublishedContentIsRequestedUnderTheIDOfItsHolder(t *testing.T) {
 	republished := replica.Holding{Release: record.Release{Name: "v10", ManifestDigest: requested.ManifestDigest, DraftDigest: manifest.Digest{3}}}
 	require.Same(t, requested, selectOfferedRelease(requested, nil))
 	require.Same(t, requested, selectOfferedRelease(requested, []replica.Holding{republished, {Release: *requested}}))
-	require.Equal(t, republished.GetID(), selectOfferedRelease(requested, []replica.Holding{republished}).GetID())
+	offered := selectOfferedRelease(requested, []replica.Holding{republished})
+	require.Equal(t, republished.GetID(), offered.GetID())
+	require.Equal(t, &record.Release{Name: "v1", ManifestDigest: requested.ManifestDigest, DraftDigest: republished.DraftDigest}, offered, "only the ID changes")
 }

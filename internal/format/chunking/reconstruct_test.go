@@ -36,12 +36,23 @@ func TestReconstructionTriesNoSmallerSizeAfterALargeManifest(t *testing.T) {
 			isExpected[manifest.ComputeDigest(expected.Marshal())] = true
 		}
 	}
-	isTried := map[manifest.Digest]bool{}
+	isTried, attemptCount := map[manifest.Digest]bool{}, 0
 	require.Nil(t, listing.ReconstructManifest(t.Context(), CutOptions{PieceSize: MinPieceSize}, nil, 4*MinPieceSize, func(digest manifest.Digest) bool {
 		isTried[digest] = true
+		attemptCount++
 		return false
 	}))
 	require.Equal(t, isExpected, isTried)
+	// The pass with index i tries its own manifest, i pairs, and two sets of at most i + 1 manifests.
+	passCount := 2 * len(pieceSizes)
+	require.LessOrEqual(t, attemptCount, 2*passCount*passCount+passCount)
+
+	larger, err := listing.hashSource(t.Context(), CutOptions{PieceSize: 8 * MinPieceSize}, nil)
+	require.NoError(t, err)
+	largerDigest := larger.ComputeDigest()
+	found := listing.ReconstructManifest(t.Context(), CutOptions{PieceSize: MinPieceSize}, nil, 4*MinPieceSize, func(digest manifest.Digest) bool { return digest == largerDigest })
+	require.NotNil(t, found, "a larger size is still tried")
+	require.Equal(t, largerDigest, found.ComputeDigest())
 }
 
 // The piece size also selects the tensor boundaries at which a file is cut, so no piece may have that size.

@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/origin"
 	"rackswarm/internal/service/replica"
+	"rackswarm/internal/service/trackerclient"
 )
 
 // originRole accepts uploads, and holds the releases of every channel.
@@ -21,6 +22,7 @@ func newOriginRole(n *node) originRole {
 		Config: n.buildReplicaConfig(), DataDirectory: n.config.DataDirectory, Store: n.store, CheckDiskHang: n.disk.CheckHang,
 		StoreOptions:        piecestore.Options{Logger: n.config.Logger, ReserveBytes: n.config.ReserveBytes, MinReservePercent: n.config.MinReservePercent, OnDeletion: n.config.logOriginDeletion},
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
+		GetSnapshot:         trackerclient.NewClient(n.config.TrackerAddresses, n.dialer).GetSnapshot,
 	})
 	created.Register(n.server, n.routes)
 	n.deltas.RegisterPlanning(n.routes)

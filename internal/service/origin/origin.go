@@ -52,6 +52,8 @@ type Config struct {
 	ScrubBytesPerSecond int64
 	// CheckDiskHang must not block.
 	CheckDiskHang func() error
+	// GetSnapshot asks the trackers for the last report of every node.
+	GetSnapshot func(context.Context) (*fleetstatus.Snapshot, error)
 }
 
 // Origin is safe for concurrent use.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -134,18 +133,19 @@ func (d *decisionInputs) listNewlyComplete() map[manifest.Digest]record.Position
 // and each that is active in its channel.
 func (d *decisionInputs) addRetainedGoals(goals map[manifest.Digest]Goal) {
 	maxGoalCount := len(goals) + maxServedRetainedCount
-	var requestedBases []retention.Entry
-	if len(d.requestedIDs) > 0 {
-		requestedBases = slices.DeleteFunc(d.listBases(), func(entry retention.Entry) bool { return !slices.Contains(d.requestedIDs, entry.ID) })
-	}
-	for _, entry := range slices.Concat(d.listRollbacks(), requestedBases) {
+	for _, entry := range d.listRollbacks() {
 		if goal, isNeeded := goals[entry.ID]; isNeeded && !goal.isRetained {
 			continue
 		}
 		active := d.state.GetChannel(entry.Channel).Active
 		isActive := goals[entry.ID].offersManifest || active != nil && active.GetID() == entry.ID
-		if isActive || len(goals) < maxGoalCount || slices.Contains(d.requestedIDs, entry.ID) {
+		if isActive || len(goals) < maxGoalCount {
 			goals[entry.ID] = Goal{Release: d.findRelease(entry.ID), isRetained: true, offersManifest: isActive}
+		}
+	}
+	for _, id := range d.requestedIDs {
+		if _, isNeeded := goals[id]; !isNeeded {
+			goals[id] = Goal{Release: d.findRelease(id), isRetained: true}
 		}
 	}
 }

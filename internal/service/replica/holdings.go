@@ -138,12 +138,12 @@ func (s *Set) RegisterHoldings(routes *http.ServeMux, listComplete func() []mani
 	routes.Handle("POST "+storedPiecesPath, transport.NewHandler(maxHoldingsRequestSize, s.handleStoredPiecesRequest))
 }
 
-// serveRequestedRelease adds the results of listKept to requestedIDs.
+// serveRequestedRelease adds the results of listKept to requestedIDs. One that the node serves anyway displaces no other.
 func (s *Set) serveRequestedRelease(plan *Plan, manifestDigest []byte) {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	for _, release := range plan.listKept(manifestDigest) {
-		if !slices.Contains(s.requestedIDs, release.GetID()) {
+		if plan.replicas[release.GetID()] == nil && !slices.Contains(s.requestedIDs, release.GetID()) {
 			s.requestedIDs = append([]manifest.Digest{release.GetID()}, s.requestedIDs[:min(len(s.requestedIDs), maxRequestedCount-1)]...)
 			s.Wake()
 		}
@@ -152,13 +152,13 @@ func (s *Set) serveRequestedRelease(plan *Plan, manifestDigest []byte) {
 
 // listKept returns the committed releases with manifestDigest, which may be empty, if the node may report them as held.
 // Unlike ListRetained, it includes a delta base.
-func (p *Plan) listKept(manifestDigest []byte) (releases []*record.Release) {
+func (p *Plan) listKept(manifestDigest []byte) (entries []*listEntry) {
 	for index := range p.list {
 		if entry := &p.list[index]; slices.Equal(manifestDigest, entry.ManifestDigest[:]) && !entry.isUpload && !p.isUnretained[entry.ManifestDigest] {
-			releases = append(releases, &entry.Release)
+			entries = append(entries, entry)
 		}
 	}
-	return releases
+	return entries
 }
 
 func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, markedDigests []manifest.Digest, listComplete func() []manifest.Digest) *replicapb.HoldingsResponse {
@@ -171,7 +171,16 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, markedDigest
 		isComplete[digest] = true
 	}
 	hasDigest, hasUnusableDisk := len(request.GetManifestDigest()) > 0, p.config.HasUnusableDisk != nil && p.config.HasUnusableDisk()
-	for _, holding := range p.ListRetained() {
+	holdings := p.ListRetained()
+	if !request.GetOmitsManifest() {
+		// A download needs an ID under which the node offers the pieces, also of a staged release or a delta base.
+		for _, entry := range p.listKept(request.GetManifestDigest()) {
+			if !slices.ContainsFunc(holdings, func(holding Holding) bool { return holding.GetID() == entry.GetID() }) {
+				holdings = append(holdings, Holding{Release: entry.Release, Channel: entry.channel, isOnlyStaged: entry.isOnlyStaged})
+			}
+		}
+	}
+	for _, holding := range holdings {
 		if request.GetChannel() != "" && request.GetChannel() != holding.Channel || hasDigest && !slices.Equal(request.GetManifestDigest(), holding.ManifestDigest[:]) {
 			continue
 		}
@@ -187,7 +196,7 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, markedDigest
 	}
 	for _, release := range p.listKept(request.GetManifestDigest()) {
 		if response.Manifest == nil && !request.GetOmitsManifest() {
-			response.Manifest = p.config.Engine.LoadDocument(release)
+			response.Manifest = p.config.Engine.LoadDocument(&release.Release)
 		}
 	}
 	return response
@@ -235,7 +244,7 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 		next := cmp.Or(channel.Pending, state.Active)
 		hasPendingSwitch := next != nil && !slices.Contains(channel.RetainedIDs, next.GetID())
 		for rank, id := range channel.RetainedIDs {
-			isDisplaced := hasPendingSwitch && rank >= p.config.RetainedReleaseCount-1
+			isDisplaced := hasPendingSwitch && rank >= p.config.RetainedReleaseCount-1 && id != state.Active.GetID()
 			templates[key{channel.Name, id}] = Holding{IsLasting: rank < lastingCount, isDisplaced: isDisplaced, isNeeded: !isDisplaced || slices.Contains(channel.leasedIDs, id)}
 		}
 	}

@@ -255,3 +255,36 @@ func TestDeletedReleaseNoLongerCountsAsOnceComplete(t *testing.T) {
 	require.False(t, list[0].wasComplete)
 	require.True(t, list[1].wasComplete)
 }
+
+func TestRequestForAServedReleaseDisplacesNoOther(t *testing.T) {
+	f, set := newDecisionFixture("a"), NewSet(Config{})
+	served := map[manifest.Digest]*replica{}
+	for index := range maxRequestedCount + 1 {
+		name := fmt.Sprint("v", index)
+		if f.rollOutReleases("a", name); index > 0 {
+			served[computeID(name)] = &replica{}
+		}
+	}
+	for index := range maxRequestedCount + 1 {
+		digest := computeID(fmt.Sprint("manifest of v", index))
+		set.serveRequestedRelease(&Plan{config: &Config{}, channels: f.channels, list: f.list, replicas: served}, digest[:])
+	}
+	require.Equal(t, []manifest.Digest{computeID("v0")}, set.requestedIDs)
+}
+
+func TestPendingSwitchDisplacesTheOldestReleaseUnlessThatIsActive(t *testing.T) {
+	f := newDecisionFixture("a")
+	f.rollOutReleases("a", "v1", "v2")
+	f.stageRelease("a", "fix")
+	listDisplaced := func(retainedIDs ...manifest.Digest) (names []string) {
+		channel := Channel{Name: "a", Pending: f.state.GetChannel("a").Staged, RetainedIDs: retainedIDs}
+		for _, holding := range (&Plan{State: f.state, config: &Config{RetainedReleaseCount: 2}, channels: []Channel{channel}, list: f.list}).ListRetained() {
+			if holding.isDisplaced {
+				names = append(names, holding.Name)
+			}
+		}
+		return names
+	}
+	require.Equal(t, []string{"v1"}, listDisplaced(computeID("v2"), computeID("v1")))
+	require.Empty(t, listDisplaced(computeID("v1"), computeID("v2")), "a failed canary ranks the active release last")
+}

@@ -312,6 +312,10 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	channels = s.leases.addLeasedReleases(channels, time.Now())
+	s.requestedIDs = slices.DeleteFunc(s.requestedIDs, func(id manifest.Digest) bool {
+		entry := s.list.Load().committedByID[id]
+		return entry == nil || s.isUnretained[entry.ManifestDigest]
+	})
 	inputs := decisionInputs{
 		state: s.state, channels: channels, list: s.list.Load().list, index: s.list.Load(), inherited: *s.inherited.Load(), statuses: map[manifest.Digest]Status{},
 		now: time.Now(), basePinDuration: s.config.BasePinDuration, servesRetained: s.config.FindRetained != nil, requestedIDs: s.requestedIDs,
