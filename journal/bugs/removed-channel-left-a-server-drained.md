@@ -8,6 +8,9 @@
 
 **Fix.** The state keeps `has_failed_undrain`, and a removed channel passes its drain to another one, which must not be removed itself.
 
-**Cost and limits.** Open: without another channel that has a hook and a release, nothing can end the drain, and the agent forgets it. Keeping it was rejected by reasoning: no command could clear that state. An agent that is stopped during the removal does not open the history of a pattern's channel again.
+**A second route.** Without another channel that had a hook and a release, the agent forgot the drain. It also did so for a channel that it no longer followed after a restart.
+The state now keeps that drain until a hook succeeds or a channel can adopt it, and `status` has the warning `drained` meanwhile. At its start, an agent takes over the drains in the histories that it does not open.
 
-**Tests.** `TestRemovedChannelDelegatesTheDrainOfItsFailedHook`, `TestRemovedChannelDoesNotAdoptItsOwnDrain`; expected failure: `TestDrainWithoutAnAdopterIsRemembered`.
+**Cost and limits.** No hook can end such a drain, so the operator does, under a cordon, which clears it.
+
+**Tests.** `TestRemovedChannelDelegatesTheDrainOfItsFailedHook`, `TestRemovedChannelDoesNotAdoptItsOwnDrain`, `TestDrainWithoutAnAdopterIsRemembered`, `TestDrainThatNoHookCanEndIsReportedUntilACordon`, `TestDrainOfAnUnsubscribedChannelIsEnded`.

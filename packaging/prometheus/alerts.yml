@@ -107,7 +107,7 @@ groups:
           summary: Parts of the fleet follow different histories. rackswarm status names them.
 
       - alert: RackswarmNodeWarning
-        expr: max by (kind) (rackswarm_fleet_warnings{kind=~"disk_hung|stray_node|log_dropped"}) > 0
+        expr: max by (kind) (rackswarm_fleet_warnings{kind=~"disk_hung|drained|stray_node|log_dropped"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"rackswarm/test/knownissue"
+	"github.com/stretchr/testify/require"
 )
 
 func TestEmptiedServerExplainsAHaltBesideAStagedFix(t *testing.T) {
@@ -29,5 +29,5 @@ func TestEmptiedServerExplainsAHaltBesideAStagedFix(t *testing.T) {
 		return status.State != "unreachable" && status.TotalBytes > 0 && status.VerifiedBytes == status.TotalBytes && strings.Count(emptied.ReadStderr(), "release sealed") == 2 &&
 			(status.State == "staged" && status.Reason == "" || isHalted(status) || strings.Contains(status.Reason, "hook failed"))
 	})
-	knownissue.ExpectFailure(t, "status gives no reason why the server runs no release", status.Reason == "")
+	require.NotEmpty(t, status.Reason)
 }

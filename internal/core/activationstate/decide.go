@@ -28,6 +28,8 @@ type Inputs struct {
 	LinkedDigest manifest.Digest
 	// PossibleHolder is a node that may hold the earlier canary release for which the server waits, or is empty.
 	PossibleHolder string
+	// HasDrainAdopter is set if another channel of the server is idle, and Machine.CanAdoptDrain is true for it.
+	HasDrainAdopter bool
 }
 
 // Action is what the driver does next.
@@ -95,7 +97,7 @@ func (v *View) findDueAttempt() Attempt {
 		return Attempt{Purpose: PurposeUndrain, Release: v.Current, Action: ActionLoad}
 	case isUndrainDue && v.canUndrainLinked():
 		return Attempt{Purpose: PurposeUndrain, Release: v.describeLinked(), Action: ActionLoad}
-	case isUndrainDue && v.Current == Release{} && v.linkedID == manifest.Digest{}, v.isChannelRemoved && (v.IsDrained || v.HasFailedUndrain):
+	case v.isDelegationDue(isUndrainDue):
 		return Attempt{Purpose: PurposeUndrain, Action: ActionDelegateDrain}
 	case activation == Attempt{} && canReload && v.HookState == fleetstatus.HookPending:
 		return v.prependDrain(Attempt{Purpose: PurposeRepeat, Release: v.Current, Action: ActionLoad, NeedsGrant: true})

@@ -117,7 +117,7 @@ func TestRemovedChannelDelegatesTheDrainOfItsFailedHook(t *testing.T) {
 	s.failingActions = []string{"load v2"}
 	require.Equal(t, []string{"drain v2", "switch v2", "load v2"}, s.runActions())
 	inputs := s.getInputs()
-	inputs.Fleet.Channels = nil
+	inputs.Fleet.Channels, inputs.HasDrainAdopter = nil, true
 	require.Equal(t, ActionDelegateDrain, s.Decide(inputs).Kind)
 	s.FinishAction(Result{})
 	require.Zero(t, s.Decide(inputs))
@@ -132,4 +132,39 @@ func TestRemovedChannelDoesNotAdoptItsOwnDrain(t *testing.T) {
 	inputs.Fleet.Channels = nil
 	require.Equal(t, ActionDelegateDrain, s.Decide(inputs).Kind)
 	require.False(t, s.CanAdoptDrain())
+}
+
+func TestDrainWithoutAnAdopterIsRemembered(t *testing.T) {
+	for name, endDrain := range map[string]func(*testServer){
+		"adopter": func(s *testServer) {
+			s.inputs.HasDrainAdopter = true
+			require.Equal(t, []string{"delegate-drain"}, s.runActions())
+		},
+		"cordon": func(s *testServer) {
+			s.inputs.Fleet.CordonedNames = []string{s.config.Self.Name}
+			require.Empty(t, s.runActions())
+		},
+		"own hook": func(s *testServer) {
+			s.publishRelease("v2")
+			require.Equal(t, []string{"drain v2", "switch v2", "load v2"}, s.runActions())
+		},
+	} {
+		s := newTestServer(Config{HasPreActivationHook: true})
+		s.Machine = Start(s.config, State{}, manifest.Digest{}, false)
+		s.interruptDrain("v1", Result{FailureCause: "error"})
+		require.Equal(t, "delegate-drain", s.startAction())
+		s.FinishAction(Result{FailureCause: "no adopter"})
+		s.Machine = Start(s.config, s.State, manifest.Digest{}, false)
+		require.Empty(t, s.runActions(), name)
+		require.True(t, s.HasOrphanedDrain(), name)
+		endDrain(s)
+		require.False(t, s.HasFailedUndrain || s.IsDrained, name)
+	}
+}
+
+func TestFailedReleaseKeepsItsServerDrainedBesideAnAdopter(t *testing.T) {
+	s := newTestServer(Config{HasPreActivationHook: true})
+	s.publishRelease("v2")
+	s.failingActions, s.inputs.HasDrainAdopter = []string{"load v2"}, true
+	require.Equal(t, []string{"drain v2", "switch v2", "load v2"}, s.runActions())
 }

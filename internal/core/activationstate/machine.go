@@ -133,6 +133,8 @@ func (m *Machine) FinishAction(result Result) {
 		if m.Attempt = (Attempt{}); m.HookState == fleetstatus.HookRunning {
 			m.HookState = fleetstatus.HookPending
 		}
+	case m.Attempt.Action == ActionDelegateDrain:
+		m.Attempt, m.IsDrained, m.HasFailedUndrain = Attempt{}, false, result.FailureCause != ""
 	case result.FailureCause != "":
 		m.failAttempt(result.FailureCause)
 	case m.Attempt.Action == ActionDrain && m.Attempt.Purpose == PurposeRepeat:
@@ -141,7 +143,7 @@ func (m *Machine) FinishAction(result Result) {
 		m.Attempt.Action = ActionSwitch
 	case m.Attempt.Action == ActionSwitch:
 		m.finishSwitch()
-	case m.Attempt.Action == ActionDelegateDrain, m.Current == Release{}:
+	case m.Current == Release{}:
 		m.Attempt, m.IsDrained, m.HasFailedUndrain = Attempt{}, false, false
 	case m.Attempt.Action == ActionLoad:
 		m.Attempt, m.HookState, m.HookDuration = Attempt{}, fleetstatus.HookSucceeded, result.Duration
@@ -208,14 +210,6 @@ func (m *Machine) failAttempt(cause string) {
 		m.IsDrained, m.HasFailedUndrain = false, m.HasFailedUndrain || m.IsDrained
 	}
 }
-
-// CanAdoptDrain reports whether the hook of Current can end a drain of another channel, once Attempt has ended.
-func (m *Machine) CanAdoptDrain() bool {
-	return m.config.HasPreActivationHook && m.Current != Release{} && m.HookState != fleetstatus.HookFailed && !m.isChannelRemoved
-}
-
-// AdoptDrain completes the ActionDelegateDrain of another channel. Attempt must be zero.
-func (m *Machine) AdoptDrain() { m.IsDrained = true }
 
 // canRevert reports whether a failure of Current leads to PurposeRevert.
 func (m *Machine) canRevert() bool {

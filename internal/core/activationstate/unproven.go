@@ -98,7 +98,7 @@ func (v *View) explainUnendedDrain() string {
 	switch {
 	case !v.hasUnprovenDisk() || !v.inputs.IsCaughtUp || v.Attempt != Attempt{} || v.findDueAttempt() != Attempt{}:
 		return ""
-	case v.HasFailedUndrain && v.Current == Release{}:
+	case v.HasFailedUndrain && v.Current == Release{} && !v.hasNoRelease():
 		return prefix + "the activation hook has failed for the release of current"
 	case !v.IsDrained:
 		return ""

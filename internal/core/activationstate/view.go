@@ -49,6 +49,7 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 	if inputs.IsCaughtUp {
 		v.isLatestLoad = v.isLatestLoad || v.Selected != nil && v.Selected.Position == v.Current.Position
 	}
+	v.resolveOrphanedDrain()
 	v.dropObsoleteFailure(candidates)
 	v.replaceFailedFallback()
 	v.resolveSymlink(candidates)

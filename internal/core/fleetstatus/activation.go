@@ -125,15 +125,24 @@ func (c *controlledRelease) describeListedFailure(node *Node, entry rollout.Entr
 // IsUnhealthy reports whether the node is reachable, and its health check fails.
 func (n *Node) IsUnhealthy() bool { return n.Health == rollout.HealthUnhealthy && n.Source.IsReachable }
 
-// describeOtherHalt sets node.IsHalted, and returns its reason, if a halt withholds the release that node is to run instead of this one.
+// describeOtherHalt returns the reason if a halt, or a failure that only the controller remembers, withholds the
+// release that node is to run instead of this one. It sets node.IsHalted or node.State accordingly.
 func (c *controlledRelease) describeOtherHalt(node *Node) string {
 	release := c.channel.SelectRelease(node.Source.Member)
-	if release == nil || c.snapshot.Controller.Channels[c.channelName].FindRollout(release.Position).GetHalt(node.Source.Location) == rollout.HaltNone {
+	if release == nil {
 		return ""
 	}
-	if other := c.describeSelectedRelease(node.Source); other.IsHalted {
+	if state := c.snapshot.Controller.Channels[c.channelName].FindRollout(release.Position); state.GetHalt(node.Source.Location) == rollout.HaltNone && state.GetEntry(node.Name).Cause == "" {
+		return ""
+	}
+	switch other := c.describeSelectedRelease(node.Source); {
+	case other.IsHalted:
 		node.IsHalted = true
 		return other.Reason
+	case other.Phase == PhaseFailed && !other.IsSwitched && node.local.FailedPosition == (record.Position{}) && !node.IsUnhealthy():
+		node.State = StateFailed
+		return other.Reason
+	default:
+		return ""
 	}
-	return ""
 }

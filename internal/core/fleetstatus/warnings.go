@@ -22,6 +22,7 @@ const (
 	WarningTracker     WarningKind = "tracker"
 	WarningRack        WarningKind = "rack_unreachable"
 	WarningDiskHung    WarningKind = "disk_hung"
+	WarningDrained     WarningKind = "drained"
 	WarningStrayNode   WarningKind = "stray_node"
 	WarningLogDropped  WarningKind = "log_dropped"
 	WarningLabelCase   WarningKind = "label_case"
@@ -30,7 +31,7 @@ const (
 
 // WarningKinds lists every WarningKind, from the most urgent to the least.
 var WarningKinds = []WarningKind{
-	WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate,
+	WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningDrained, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate,
 }
 
 // Warning is a fault that needs an operator, although it may stop no rollout.

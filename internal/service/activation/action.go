@@ -18,8 +18,6 @@ const (
 	switchRetryDelay = time.Second
 	// grantedSwitchTimeout ends those attempts if they occupy a slot of the rack.
 	grantedSwitchTimeout = time.Minute
-	// delegationRetryDelay is the time after which delegateDrain selects again, since a channel may have been removed.
-	delegationRetryDelay = time.Second
 )
 
 // prepareAction returns the function that performs action, and sends one result.
@@ -92,27 +90,6 @@ func (a *Activator) logSwitch(attempt activationstate.Attempt) {
 	}
 }
 
-// delegateDrain returns once another channel has stored the drain. Without such a channel, the server has nothing to serve.
-func (a *Activator) delegateDrain(ctx context.Context) error {
-	for ctx.Err() == nil {
-		activators := a.config.Server.ListActivators()
-		index := slices.IndexFunc(activators, func(other *Activator) bool { return other.GetMachine().CanAdoptDrain() })
-		if index < 0 {
-			return nil
-		}
-		stored := make(chan struct{})
-		select {
-		case activators[index].drainRequests <- stored:
-			<-stored
-			a.config.Logger.Info("the channel has no release, so the hook of another ends the drain", "other_channel", activators[index].config.Channel)
-			return nil
-		case <-time.After(delegationRetryDelay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
-
 // runHook performs ActionDrain or ActionLoad.
 func (a *Activator) runHook(ctx context.Context, kind activationstate.ActionKind, input hookInput) error {
 	input.output = &outputRecorder{}
@@ -143,10 +120,4 @@ func (a *Activator) runHook(ctx context.Context, kind activationstate.ActionKind
 		logger.Error("activation hook failed", "error", err)
 	}
 	return err
-}
-
-// reportUndrain clears State.HasFailedUndrain, since the hook of another channel has succeeded. It never blocks.
-func (a *Activator) reportUndrain() {
-	a.isUndrainedByOther.Store(true)
-	a.Wake()
 }

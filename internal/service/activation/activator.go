@@ -194,11 +194,12 @@ func (a *Activator) Run(ctx context.Context) {
 }
 
 func (a *Activator) decide() activationstate.Action {
+	hasDrainAdopter := a.hasDrainAdopter() // A channel that has become idle has called reportUndrain before.
 	if a.isUndrainedByOther.Swap(false) {
 		a.machine.HasFailedUndrain = false
 	}
 	inputs := a.config.Server.PrepareDecision(&a.machine)
-	if a.backup != nil && inputs.Fleet.Position != (record.Position{}) {
+	if inputs.HasDrainAdopter = hasDrainAdopter; a.backup != nil && inputs.Fleet.Position != (record.Position{}) {
 		a.restoreBackup(inputs.Fleet)
 		inputs.VerifiedIDs = nil // They were planned without the history.
 	}

@@ -27,7 +27,12 @@ func newAgentRole(n *node) (*agentRole, error) {
 	if err := a.addSwitchers(n.ledger.GetNewest().GetState()); err != nil {
 		return nil, err
 	}
-	for _, channel := range slices.Sorted(maps.Keys(a.switchers)) {
+	for index, channel := range slices.Sorted(maps.Keys(a.switchers)) {
+		if index == 0 {
+			if err := a.switchers[channel].activator.InheritDrains(func(other string) bool { return a.switchers[other] != nil }); err != nil {
+				n.config.Logger.Warn("drain of a former channel not taken over", "error", err)
+			}
+		}
 		initial.channels = append(initial.channels, a.switchers[channel].planChannel(record.State{}, nil))
 	}
 	a.publishPlan(initial)

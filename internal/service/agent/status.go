@@ -9,7 +9,11 @@ import (
 	"rackswarm/internal/service/monitoring"
 )
 
-const reasonCatchingUp = "catching up: no tracker or up-to-date peer has confirmed the newest record"
+const (
+	reasonCatchingUp = "catching up: no tracker or up-to-date peer has confirmed the newest record"
+	warningDrained   = "the server stays drained until an activation hook succeeds, since no channel has both a hook and a release; " +
+		"to end that by hand, cordon it, return it to service, and uncordon it"
+)
 
 // getReport returns the node's status. It never waits for the disk or the reconciler.
 func (n *node) getReport() fleetstatus.Report {
@@ -38,7 +42,7 @@ func (n *node) getReport() fleetstatus.Report {
 	} else if !n.config.Self.IsOrigin && n.hasUnusableDisk() {
 		report.HeldDigests = nil // The server could not store the record of a rollback, and so would not offer its manifest.
 	}
-	report.Warnings = monitoring.ListLogWarnings(n.config.Logger)
+	report.Warnings = append(report.Warnings, monitoring.ListLogWarnings(n.config.Logger)...)
 	if err := n.disk.CheckHang(); err != nil {
 		report.Reason, report.Warnings = err.Error(), append(report.Warnings, fleetstatus.Warning{Kind: fleetstatus.WarningDiskHung, Text: err.Error()})
 	}
@@ -66,19 +70,25 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 	if err := current.subscriptionError; err != nil {
 		report.Reason = err.Error()
 	}
+	var hasOrphanedDrain, hasDrainAdopter bool
 	for _, channel := range current.channels {
 		needs, activator := channel.needs, channel.switcher.activator
 		if report.IsReady {
 			// Unlike the reason of a channel, that of the node is shown beside a download's.
 			report.Reason = cmp.Or(report.Reason, current.replicas.ExplainRepair(needs))
 		}
-		described := activator.GetMachine().Evaluate(channel.getInputs()).GetReport()
+		machine := activator.GetMachine()
+		described := machine.Evaluate(channel.getInputs()).GetReport()
+		hasOrphanedDrain, hasDrainAdopter = hasOrphanedDrain || machine.HasOrphanedDrain(), hasDrainAdopter || machine.CanAdoptDrain()
 		if err := activator.GetSwitchError(); err != nil {
 			described.Reason = fleetstatus.SwitchFailurePrefix + err.Error()
 		}
 		described.Releases, described.HookOutput = current.replicas.DescribeChannel(needs).Releases, activator.GetHookOutput()
 		described.IsSubscribedByPattern = !slices.Contains(r.subscriptions.names, needs.Name)
 		report.Channels = append(report.Channels, described)
+	}
+	if hasOrphanedDrain && !hasDrainAdopter {
+		report.Warnings = append(report.Warnings, fleetstatus.Warning{Kind: fleetstatus.WarningDrained, Text: warningDrained})
 	}
 }
 
