@@ -30,6 +30,8 @@ func TestDrainThatNoHookCanEndIsReportedUntilACordon(t *testing.T) {
 	}
 	fleet.MustRun("remove-channel", "adapter-1")
 	WaitUntil(t, "status reports the drain", isReported)
+	fleet.MustRun("publish", WriteRelease(t, 3, smallSize), "--name", "v2", "--wait")
+	fleet.waitForServer(agent, "failed", "stays drained")
 	agent.Stop()
 	WaitUntil(t, "status has lost the server", func() bool { return !isReported() })
 	agent.Start()

@@ -1,12 +1,9 @@
 package e2e
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestReleaseThatSharesAFileWithAnotherChannelDrainsOnce(t *testing.T) {
@@ -20,7 +17,5 @@ func TestReleaseThatSharesAFileWithAnotherChannelDrainsOnce(t *testing.T) {
 		source := WriteFiles(t, map[string][]byte{"weights.dat": weights, "adapter.dat": []byte(channel)})
 		fleet.MustRun("publish", source, "--name", channel, "--channel", channel, "--wait")
 	}
-	lines, expected := log.readLines(), []string{"drain-default", "load-default", "drain-aux", "load-aux"}
-	require.Subset(t, lines, expected)
-	knownissue.ExpectFailure(t, "the switch is refused after the drain, so the hooks run again", !slices.Equal(expected, lines))
+	require.Equal(t, []string{"drain-default", "load-default", "drain-aux", "load-aux"}, log.readLines())
 }

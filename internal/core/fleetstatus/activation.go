@@ -146,3 +146,12 @@ func (c *controlledRelease) describeOtherHalt(node *Node) string {
 		return ""
 	}
 }
+
+// describeDrain shows a server that stays drained as failed rather than active. Its rollouts still finish.
+func (n *Node) describeDrain() {
+	for _, warning := range n.Source.Report.Warnings {
+		if warning.Kind == WarningDrained && n.State == StateActive {
+			n.State, n.Reason = StateFailed, joinReasons(n.Reason, warning.Text)
+		}
+	}
+}

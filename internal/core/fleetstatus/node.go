@@ -194,6 +194,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	}
 	node.Reason = joinReasons(report.Reason, cmp.Or(node.Reason, local.Reason, otherReason, s.describeFormerCanary(local, source.ResolveVariant(selected))))
 	node.addWrongVariantReason()
+	node.describeDrain()
 	s.describeAvailability(node)
 	return node
 }

@@ -126,8 +126,8 @@ type Release struct {
 	cancelSealPass context.CancelFunc
 	// exemptedSince is the last minVerifiedAt from which a file was exempted, or 0. The scrub fulfils it after the switch.
 	exemptedSince int64
-	// switchChannel is that of the last attempt to switch to the release, or empty.
-	switchChannel string
+	// switchChannels have prepared or attempted a switch to the release.
+	switchChannels []string
 
 	// A held piece is in piecesAtFirstExtent or has one of otherLocations.
 	piecesAtFirstExtent bitset.BitSet

@@ -69,22 +69,51 @@ func (r *Release) updateReusedBytesLocked(firstPiece int) {
 
 // listActiveIndexes returns an index for each active release whose data r need not reread.
 func (r *Release) listActiveIndexes(minVerifiedAt int64) (indexes []*activeIndex) {
+	activated := r.store.listActivated()
 	r.mutex.Lock()
-	switchChannel, allowsSharing := r.switchChannel, r.allowsSharingLocked()
+	exemptingIDs := slices.DeleteFunc(slices.SortedFunc(maps.Values(activated), compareDigests), func(id manifest.Digest) bool {
+		return id == r.id || !r.isReplacedByEverySwitchLocked(id, activated)
+	})
+	allowsSharing := r.allowsSharingLocked()
 	r.mutex.Unlock()
 	if minVerifiedAt == 0 || !allowsSharing {
 		return nil
 	}
-	activated := r.store.listActivated()
-	maps.DeleteFunc(activated, func(channel string, id manifest.Digest) bool {
-		return id == r.id || switchChannel != "" && channel != switchChannel
-	})
-	for _, id := range slices.Compact(slices.SortedFunc(maps.Values(activated), compareDigests)) {
+	for _, id := range slices.Compact(exemptingIDs) {
 		if active := r.store.getUnsuspectedRelease(id); active != nil {
 			indexes = append(indexes, &activeIndex{release: active})
 		}
 	}
 	return indexes
+}
+
+// isReplacedByEverySwitchLocked reports whether activeID is the release of each of switchChannels that has yet to switch to r.
+func (r *Release) isReplacedByEverySwitchLocked(activeID manifest.Digest, activated map[string]manifest.Digest) bool {
+	return !slices.ContainsFunc(r.switchChannels, func(channel string) bool { return activated[channel] != activeID && activated[channel] != r.id })
+}
+
+func (r *Release) addSwitchChannelLocked(channel string) {
+	if !slices.Contains(r.switchChannels, channel) {
+		r.switchChannels = append(r.switchChannels, channel)
+	}
+}
+
+// PrepareSwitch is IsSealed for a switch of channel. It first hands each file that only
+// another channel's release exempts back to the sealer, so that Activate need not. It does no I/O.
+func (r *Release) PrepareSwitch(channel string) (isSealed bool) {
+	activated := r.store.listActivated()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if activated[channel] != r.id {
+		r.addSwitchChannelLocked(channel)
+		for file := 0; r.exemptedSince != 0 && r.minVerifiedAt > 0 && file < len(r.files); file++ {
+			if state := &r.files[file]; state.isSealed && state.exemption.isGranted() && !r.isReplacedByEverySwitchLocked(state.exemption.activeID, activated) {
+				r.unsealFileLocked(file)
+				r.queueSealLocked(file)
+			}
+		}
+	}
+	return r.isSealedLocked()
 }
 
 // getUnsuspectedRelease returns nil unless the release is open and none of its failed reads awaits a retry. Such a read voids no seal yet.
@@ -159,7 +188,7 @@ func (i *activeIndex) findLinkedFile(s seal) (linkedFile int, isLinked bool) {
 func (r *Release) checkExemptions(channel string, activeID manifest.Digest) bool {
 	exemptions := map[int]exemption{}
 	r.mutex.Lock()
-	r.switchChannel = channel
+	r.addSwitchChannelLocked(channel)
 	for file := range r.files {
 		if granted := r.files[file].exemption; r.minVerifiedAt > 0 && granted.isGranted() {
 			exemptions[file] = granted

@@ -190,6 +190,19 @@ func TestExemptionIsValidOnlyForASwitchFromTheReleaseThatSharesTheFile(t *testin
 	}
 }
 
+func TestPreparedSwitchOfAnotherChannelIsNotRefused(t *testing.T) {
+	_, fix := stageLinkedFix(t)
+	require.True(t, fix.PrepareSwitch(record.DefaultChannel))
+	require.Zero(t, fix.countRereadPieces())
+	require.False(t, fix.PrepareSwitch("other"))
+	fix.complete()
+	for _, channel := range []string{record.DefaultChannel, "other"} {
+		require.True(t, fix.PrepareSwitch(channel))
+		_, err := fix.store.Activate(channel, fix.Release)
+		require.NoError(t, err)
+	}
+}
+
 func TestBitRotFoundThroughALinkRequiresAReloadOfTheActiveRelease(t *testing.T) {
 	active, fix := stageLinkedFix(t)
 	rotByte(t, fix.store, fix.getPath("a.bin"), 0)

@@ -70,7 +70,7 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 	if err := current.subscriptionError; err != nil {
 		report.Reason = err.Error()
 	}
-	var hasOrphanedDrain, hasDrainAdopter bool
+	var hasOrphanedDrain, hasDrainAdopter, hasRelease bool
 	for _, channel := range current.channels {
 		needs, activator := channel.needs, channel.switcher.activator
 		if report.IsReady {
@@ -80,6 +80,7 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 		machine := activator.GetMachine()
 		described := machine.Evaluate(channel.getInputs()).GetReport()
 		hasOrphanedDrain, hasDrainAdopter = hasOrphanedDrain || machine.HasOrphanedDrain(), hasDrainAdopter || machine.CanAdoptDrain()
+		hasRelease = hasRelease || described.ActiveRelease != ""
 		if err := activator.GetSwitchError(); err != nil {
 			described.Reason = fleetstatus.SwitchFailurePrefix + err.Error()
 		}
@@ -87,7 +88,7 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 		described.IsSubscribedByPattern = !slices.Contains(r.subscriptions.names, needs.Name)
 		report.Channels = append(report.Channels, described)
 	}
-	if hasOrphanedDrain && !hasDrainAdopter {
+	if hasOrphanedDrain && !hasDrainAdopter && hasRelease {
 		report.Warnings = append(report.Warnings, fleetstatus.Warning{Kind: fleetstatus.WarningDrained, Text: warningDrained})
 	}
 }

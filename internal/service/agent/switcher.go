@@ -82,7 +82,13 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 	if current := planned.usable[machine.Current.GetID()]; current != nil && current.IsSealed() {
 		s.repairs.reloadAfterRepair(machine, current, planned.inputs.Fleet.IsCordoned(s.node.config.Self.Name))
 	}
-	return planned.getInputs()
+	inputs := planned.inputs
+	for id, release := range planned.usable {
+		if _, isSwitchDue := planned.needs.RehashTimes[id]; isSwitchDue && release.PrepareSwitch(s.channel) || !isSwitchDue && release.IsSealed() {
+			inputs.VerifiedIDs = append(inputs.VerifiedIDs, id)
+		}
+	}
+	return inputs
 }
 
 func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
