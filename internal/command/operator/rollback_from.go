@@ -3,8 +3,11 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 )
 
 // RollBackFrom is RollBack to targetName, unless a release has followed the one called fromName.
@@ -12,7 +15,11 @@ import (
 func (o *Operator) RollBackFrom(ctx context.Context, fromName, targetName string, skipsRehash bool) (rollout *Rollout, isChanged bool, err error) {
 	isLapsed := o.newLapseCheck(ctx)
 	rollout, err = o.rollBackIfNeeded(ctx, targetName, skipsRehash, func(current *channelEdit) (isNeeded bool, err error) {
-		isChanged, err = (&channelEdit{Channel: current.Channel, next: current.next, isLapsed: isLapsed}).checkNewestRelease(fromName, targetName)
+		getSnapshot := sync.OnceValue(func() *fleetstatus.Snapshot {
+			snapshot, _ := o.fetchOptionalSnapshot(ctx) // Without it, the record decides.
+			return snapshot
+		})
+		isChanged, err = (&channelEdit{Channel: current.Channel, next: current.next, isLapsed: isLapsed, getSnapshot: getSnapshot}).checkNewestRelease(fromName, targetName)
 		return isChanged, err
 	})
 	return rollout, isChanged, err
@@ -31,7 +38,7 @@ func (c *channelEdit) checkNewestRelease(fromName, targetName string) (isNeeded 
 		return false, fmt.Errorf("release %q is not rolled back: it was %w by the active release %q", fromName, ErrSuperseded, c.Active.Name)
 	}
 	for _, canary := range c.EarlierCanaries {
-		if name := canary.Release.Name; name != targetName && c.next.IsPublishedAfter(c.next.ActionChannel, name, fromName) {
+		if name := canary.Release.Name; name != targetName && c.next.IsPublishedAfter(c.next.ActionChannel, name, fromName) && c.hasRemainingCanary(canary) {
 			return false, fmt.Errorf("release %q is not rolled back: it was %w by %q, which is active on its canaries", fromName, ErrSuperseded, name)
 		}
 	}
@@ -41,4 +48,17 @@ func (c *channelEdit) checkNewestRelease(fromName, targetName string) (isNeeded 
 		}
 	}
 	return true, nil
+}
+
+// hasRemainingCanary reports whether a server runs the release of canary, or is its canary and none of a later release.
+func (c *channelEdit) hasRemainingCanary(canary record.EarlierCanary) bool {
+	snapshot := c.getSnapshot()
+	if snapshot == nil {
+		return slices.ContainsFunc(canary.Selectors, func(selector record.Selector) bool { return !slices.Contains(c.Canaries, selector) })
+	}
+	return slices.ContainsFunc(snapshot.ListServers(c.next.ActionChannel), func(server *fleetstatus.NodeStatus) bool {
+		report, earlier := server.Report.FindChannel(c.next.ActionChannel), c.FindEarlierCanary(server.Member)
+		return report != nil && report.ActiveRelease == canary.Release.Name ||
+			earlier != nil && earlier.Position == canary.Release.Position && c.SelectRelease(server.Member) != c.Staged
+	})
 }
