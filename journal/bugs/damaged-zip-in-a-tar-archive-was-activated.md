@@ -6,10 +6,8 @@
 
 **Cause.** Checksums of deflated members were compared only in the outermost archive.
 
-**Fix.** They are also compared in the uncompressed members of a tar or ZIP archive.
+**Fix.** Stored and deflated members are compared at any depth, also within a compressed stream, whose search reads them anyway.
 
-**Cost and limits.** Such a member of up to 64 KiB is searched again. Deeper archives, and those within a compressed stream, are not compared.
+**Cost and limits.** An uncompressed ZIP archive in a ZIP archive, or two archives deep, is read once more. A nested archive that ends early is refused only under a name in `.zip` or `.npz`, since any other may be a volume. None of 1,001 real archives was refused within a `.tar.gz` file.
 
-**Test.** `TestZipArchiveInATarArchiveIsComparedWithItsChecksums`.
-
-**Expected failure.** `TestZipArchiveInACompressedStreamIsComparedWithItsChecksums`.
+**Tests.** `TestZipArchiveInATarArchiveIsComparedWithItsChecksums`, `TestZipArchiveInACompressedStreamIsComparedWithItsChecksums`.

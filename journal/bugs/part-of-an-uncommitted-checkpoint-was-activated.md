@@ -8,8 +8,8 @@
 
 **Fix.** The walk examines the directories above the source and above each symbolic link's target.
 
-**Cost and limits.** One `stat` for each such directory. Objects above the prefix of a bucket are not read.
+For a bucket or a hub, `publish` reads the metadata above the prefix, and metadata that is excluded.
 
-**Test.** `TestPartOfAnUncommittedOrbaxCheckpointIsRefused`.
+**Cost and limits.** One `stat`, or one concurrent listing, for each such directory. Metadata that the credentials may not list is not read.
 
-**Expected failure.** `TestPrefixWithinAnUncommittedOrbaxCheckpointIsRefused`.
+**Tests.** `TestPartOfAnUncommittedOrbaxCheckpointIsRefused`, `TestPrefixWithinAnUncommittedOrbaxCheckpointIsRefused`, `TestHubDirectoryWithinAnUncommittedOrbaxCheckpointIsRefused`.

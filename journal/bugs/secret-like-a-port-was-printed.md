@@ -8,8 +8,8 @@
 
 **Fix.** Only `oci`, `http` and `https` URLs may have a port.
 
-**Cost and limits.** With those schemes, such text is a valid URL without user information, and is still quoted.
+With those schemes, such text is also a valid URL without user information. It is still read as one, but printed as `https://...`.
 
-**Test.** `TestSecretThatStartsLikeAPortIsRedacted`.
+**Cost and limits.** A valid URL with a port and an `@` is printed and recorded that way too. An error of the connection still names the host and the port that it has dialled.
 
-**Expected failure.** `TestPasswordThatStartsLikeAPortIsRedactedInAnHTTPSURL`.
+**Tests.** `TestSecretThatStartsLikeAPortIsRedacted`, `TestPasswordThatStartsLikeAPortIsRedactedInAnHTTPSURL`.

@@ -12,8 +12,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 // startObjectStore serves each subdirectory of directory as a bucket, or skips the test. It
@@ -87,14 +85,21 @@ func TestPublishFromObjectStore(t *testing.T) {
 
 func TestPrefixWithinAnUncommittedOrbaxCheckpointIsRefused(t *testing.T) {
 	t.Parallel()
-	directory := WriteFiles(t, map[string][]byte{"models/1000/params/chunk": []byte("x"), "models/1000/_CHECKPOINT_METADATA": []byte(`{"commit_timestamp_nsecs": null}`)})
-	environment, fleet := startObjectStore(t, directory), StartFleet(t, 1)
-	startPublishWith(t, fleet, environment, "s3://models/1000", "--name", "v1").Wait().RequireFailure(t, 1, "--allow-incomplete")
-	result := startPublishWith(t, fleet, environment, "s3://models/1000/params", "--name", "v2").Wait()
-	if result.ExitCode != 0 {
-		result.RequireFailure(t, 1, "--allow-incomplete")
+	files := map[string][]byte{"models/1002/commit_success.txt": []byte("done")}
+	for step, timestamp := range map[string]string{"1000": "null", "1001": "1", "1002": "null"} {
+		files["models/"+step+"/params/d/chunk"], files["models/"+step+"/_CHECKPOINT_METADATA"] = []byte(step), []byte(`{"commit_timestamp_nsecs": `+timestamp+`}`)
 	}
-	knownissue.ExpectFailure(t, "publish reads no checkpoint metadata above the prefix of a bucket", result.ExitCode == 0)
+	environment, fleet := startObjectStore(t, WriteFiles(t, files)), StartFleet(t, 1)
+	for index, args := range [][]string{{""}, {"/params"}, {"/params/d"}, {"", "--exclude", "_*"}} {
+		for step, isCommitted := range map[string]bool{"1000": false, "1001": true, "1002": true} {
+			result := startPublishWith(t, fleet, environment, append([]string{"s3://models/" + step + args[0], "--name", fmt.Sprint(step, "-", index)}, args[1:]...)...).Wait()
+			if isCommitted {
+				result.RequireSuccess(t)
+			} else {
+				result.RequireFailure(t, 1, "Orbax has not finished", "--allow-incomplete")
+			}
+		}
+	}
 }
 
 func TestObjectReplacedDuringPublishIsRefused(t *testing.T) {

@@ -87,8 +87,12 @@ func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 	if err == nil && len(paths) == 0 {
 		return fmt.Errorf("%s is empty: no key has that prefix", b)
 	}
+	included := pathSet{}
 	if err == nil {
-		err = addObjects(listing, paths, objects, listedAt)
+		err = addObjects(listing, paths, included, objects, listedAt)
+	}
+	if err == nil && !listing.options.AllowsIncomplete {
+		err = TrackRetries(ctx, func(ctx context.Context) error { return b.checkUnlistedCheckpoints(ctx, objects, included) })
 	}
 	if err != nil {
 		return fmt.Errorf("list %s: %w", b, err)
@@ -108,9 +112,8 @@ func (b bucketTree) visitObjects(ctx context.Context, visit func(Object) error) 
 	})
 }
 
-// addObjects adds objects, which are keyed by path, to listing. paths also has their directories.
-func addObjects(listing *Listing, paths pathSet, objects map[string]Object, listedAt time.Time) error {
-	included := pathSet{}
+// addObjects adds objects, which are keyed by path, to listing. paths also has their directories, and included receives those that are not omitted.
+func addObjects(listing *Listing, paths, included pathSet, objects map[string]Object, listedAt time.Time) error {
 	isOmitted := map[string]bool{}
 	// A directory sorts before its entries.
 	for _, entryPath := range slices.Sorted(maps.Keys(paths)) {

@@ -185,10 +185,12 @@ func describeFileDefect(table *layout.Table, inspected inspection, isPresent map
 	defect := cmp.Or(inspected.defect, findUnwrittenRange(table, inspected.holes))
 	// The weights of an OpenVINO graph have no header, and are empty if it has no constants.
 	isRawWeights := (defect == emptyModelDefect || defect == zeroHeaderDefect) && isPresent[strings.TrimSuffix(table.Path, ".bin")+".xml"]
-	isCommitted := defect == checkpointDefect && path.Base(table.Path) == orbaxMetadataName && isPresent[path.Join(path.Dir(table.Path), orbaxCommitName)]
+	isCommitted := defect == checkpointDefect && path.Base(table.Path) == orbaxMetadataName && inspected.hasCommitMarker
 	switch {
 	case defect != "" && !isRawWeights && !isCommitted:
 		return defect
+	case table.IsTruncated && table.Format == "ZIP":
+		return fmt.Sprintf("is a truncated ZIP file of %d bytes, or has a damaged header", table.Size)
 	case table.IsTruncated:
 		return fmt.Sprintf("is a truncated %s file of %d bytes", table.Format, table.Size)
 	}

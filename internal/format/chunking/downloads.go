@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -26,7 +27,8 @@ var (
 const (
 	orbaxMetadataName = "_CHECKPOINT_METADATA"
 	// orbaxCommitName marks the commit too, where Orbax renames no directory.
-	orbaxCommitName = "commit_success.txt"
+	orbaxCommitName      = "commit_success.txt"
+	maxOrbaxMetadataSize = 1 << 20
 )
 
 // checkEnclosingCheckpoints refuses absolutePath if a directory above it is an uncommitted Orbax checkpoint, whose metadata no listing has.
@@ -70,8 +72,16 @@ func isUncommittedCheckpoint(directory string) (bool, error) {
 		return false, err
 	}
 	defer file.Close()
-	metadata, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	metadata, err := io.ReadAll(io.LimitReader(file, maxOrbaxMetadataSize))
 	return uncommittedCheckpoint.Match(metadata), err
+}
+
+// hasCommitMarker reports whether the source has orbaxCommitName beside the listed file at metadataPath.
+func (l *Listing) hasCommitMarker(metadataPath string) bool {
+	tree, _ := l.tree.(variantTree)
+	markerPath := path.Join(path.Dir(metadataPath), orbaxCommitName)
+	return (tree.sourcePaths[markerPath] == "") == (tree.sourcePaths[metadataPath] == "") &&
+		slices.ContainsFunc(l.files, func(file sourceFile) bool { return file.path == markerPath })
 }
 
 // findDownloadMetadata returns the path of the metadata that entryPath is, or is below. It returns "" for any other entry.

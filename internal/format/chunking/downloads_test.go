@@ -1,12 +1,17 @@
 package chunking
 
 import (
+	"archive/zip"
+	"bytes"
 	"errors"
 	"io"
 	"os"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/chunking/layout"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -98,4 +103,31 @@ func TestPartOfAnUncommittedOrbaxCheckpointIsRefused(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(directory+"/1000/commit_success.txt", nil, 0o600))
 	}
+}
+
+func TestCommitMarkerOfAnotherDirectoryCommitsNoCheckpoint(t *testing.T) {
+	const uncommitted = `{"commit_timestamp_nsecs": null}`
+	base := CutOptions{BaseFiles: []layout.File{{Path: orbaxCommitName, Size: 1}}}
+	require.ErrorContains(t, cutTree(t, map[string]string{orbaxMetadataName: uncommitted}, ListOptions{}, base), checkpointDefect)
+
+	files := map[string]string{orbaxCommitName: "x", "a/" + orbaxMetadataName: uncommitted, "b/" + orbaxMetadataName: uncommitted, "b/" + orbaxCommitName: "x"}
+	listing, err := ListDirectory(t.Context(), writeTree(t, files), ListOptions{})
+	require.NoError(t, err)
+	for directory, expectedError := range map[string]error{"a": ErrIncomplete, "b": nil} {
+		variant, err := listing.SelectVariant(directory, []string{"a", "b"})
+		require.NoError(t, err)
+		_, err = variant.inspectFiles(t.Context(), CutOptions{})
+		require.ErrorIs(t, err, expectedError, directory)
+	}
+}
+
+func TestZipMemberWithADamagedHeaderIsRefused(t *testing.T) {
+	var archive bytes.Buffer
+	writer := zip.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(fstest.MapFS{"a.npy": {Data: []byte("a")}, "b.npy": {Data: []byte("b")}}))
+	require.NoError(t, writer.Close())
+	content := archive.Bytes()
+	require.NoError(t, cutTree(t, map[string]string{"model.npz": string(content)}, ListOptions{}, CutOptions{}))
+	content[bytes.LastIndex(content, []byte("PK\x03\x04"))] ^= 1
+	require.ErrorContains(t, cutTree(t, map[string]string{"model.npz": string(content)}, ListOptions{}, CutOptions{}), "damaged header")
 }

@@ -35,6 +35,8 @@ type inspection struct {
 	holes        []byteRange
 	trackedPaths []string // of a DVC pointer
 	isImmutable  bool     // The source declares a digest of the file.
+	// hasCommitMarker is set for the metadata of a checkpoint if its directory in the source has orbaxCommitName. That of a base release or another variant proves nothing.
+	hasCommitMarker bool
 	// truncationError is the ErrIncomplete of ListOptions.CheckFile, or nil.
 	truncationError error
 }
@@ -72,6 +74,7 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 			}
 			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
 			inspections[index].holes, inspections[index].truncationError, inspections[index].isImmutable = holes[index], checkError, source.digest != nil
+			inspections[index].hasCommitMarker = path.Base(source.path) == orbaxMetadataName && l.hasCommitMarker(source.path)
 			return err
 		})
 	})

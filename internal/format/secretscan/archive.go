@@ -39,15 +39,16 @@ func (l location) enterMember(name string) location { return append(slices.Clip(
 // archiveSearch is one call of CheckFile. The cause of ctx is its first finding or read error.
 // A malformed archive is searched up to the damage, which is what anyone could extract from it.
 type archiveSearch struct {
-	scanner          *Scanner
-	ctx              context.Context
-	cancel           context.CancelCauseFunc
-	remainingBytes   int64
-	isTruncated      bool
-	hasDamagedMember bool
-	undecodableErr   error // of the first call of reportUndecodable
-	reservedBytes    int64 // of Scanner.dictionaryMemory
-	dictionaryBytes  int64 // that the open decoders have filled
+	scanner           *Scanner
+	ctx               context.Context
+	cancel            context.CancelCauseFunc
+	remainingBytes    int64
+	isTruncated       bool
+	hasDamagedMember  bool
+	verifiesChecksums bool  // permits reads that only set hasDamagedMember
+	undecodableErr    error // of the first call of reportUndecodable
+	reservedBytes     int64 // of Scanner.dictionaryMemory
+	dictionaryBytes   int64 // that the open decoders have filled
 }
 
 // reserveMemory waits for size bytes of Scanner.dictionaryMemory. A nested stream reserves none, which could deadlock.
@@ -129,14 +130,9 @@ func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 	_, _ = file.ReadAt(signature, 0) // sourceReader reports errors.
 	if file.Size() <= maxConfigurationSize {
 		a.searchStream(where, file)
-		if archive := openWholeZip(file, signature); archive != nil && len(where) <= maxChecksumDepth { // Only its directory has the checksums.
-			a.searchZipFile(where, file, archive)
-		} else if hasTarSignature(signature) && len(where) < maxChecksumDepth {
-			a.searchTarFile(where, io.NewSectionReader(file, 0, file.Size()))
-		}
 		return
 	}
-	switch {
+	switch a.checkUnwrittenZip(where, signature); {
 	case !a.checkLocation(where):
 	case hasTarSignature(signature):
 		a.searchTarFile(where, file)
@@ -159,7 +155,10 @@ func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 func (a *archiveSearch) searchTarFile(where location, file *io.SectionReader) {
 	visitTarMembers(file, func(header *tar.Header, _ io.Reader) {
 		offset, _ := file.Seek(0, io.SeekCurrent) // This cannot fail on a SectionReader.
-		a.searchFile(where.enterMember(header.Name), io.NewSectionReader(file, offset, header.Size))
+		member, content := where.enterMember(header.Name), io.NewSectionReader(file, offset, header.Size)
+		if a.searchFile(member, content); len(where) > 1 {
+			a.checkNestedZip(member, content)
+		}
 	})
 }
 

@@ -99,13 +99,16 @@ func (s *Scanner) CheckRead(file io.ReaderAt, offset int64, data []byte) error {
 
 // CheckFile fails if the file at path is a credential file, or an archive that holds a secret.
 func (s *Scanner) CheckFile(ctx context.Context, path string, file *io.SectionReader) error {
-	_, err := s.InspectFile(ctx, path, file)
+	_, err := s.runSearch(ctx, file, func(search *archiveSearch, content *io.SectionReader) { search.searchFile(location{path}, content) })
 	return err
 }
 
-// InspectFile is CheckFile that also reports whether the file is a compressed stream that ends early.
+// InspectFile is CheckFile that also reports whether the file is a compressed stream that ends early, or has a damaged ZIP member.
 func (s *Scanner) InspectFile(ctx context.Context, path string, file *io.SectionReader) (isTruncated bool, _ error) {
-	return s.runSearch(ctx, file, func(search *archiveSearch, content *io.SectionReader) { search.searchFile(location{path}, content) })
+	return s.runSearch(ctx, file, func(search *archiveSearch, content *io.SectionReader) {
+		search.verifiesChecksums = true
+		search.searchFile(location{path}, content)
+	})
 }
 
 // CheckWholeFile combines CheckFile and CheckRead in one sequential read of file.

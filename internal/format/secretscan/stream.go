@@ -82,6 +82,7 @@ func (a *archiveSearch) searchStream(where location, source io.Reader) (isTrunca
 // searchContainer searches the archive or the compressed data that stream starts with, if any.
 func (a *archiveSearch) searchContainer(where location, stream *bufio.Reader) {
 	signature, _ := stream.Peek(signatureSize)
+	a.checkUnwrittenZip(where, signature)
 	switch format := findCompression(signature); {
 	case hasTarSignature(signature):
 		isTruncated := visitTarMembers(stream, func(header *tar.Header, content io.Reader) { a.searchStream(where.enterMember(header.Name), content) })
@@ -89,7 +90,7 @@ func (a *archiveSearch) searchContainer(where location, stream *bufio.Reader) {
 	case bytes.HasPrefix(signature, []byte(scriptMagic)):
 		a.searchScript(where, bufio.NewReaderSize(stream, chunkSize))
 	case hasZipSignature(signature):
-		a.searchZipStream(where, bufio.NewReaderSize(stream, chunkSize))
+		a.searchZipStream(where, bufio.NewReaderSize(stream, chunkSize), true)
 	case bytes.HasPrefix(signature, []byte(elfMagic)):
 		_, _ = io.CopyN(io.Discard, stream, max(findELFEnd(signature), int64(len(elfMagic))))
 		a.searchELFPayload(where, bufio.NewReaderSize(stream, textWindowSize))
@@ -139,7 +140,7 @@ func (a *archiveSearch) searchScript(where location, stream *bufio.Reader) {
 	for remainingCount := maxDepth; remainingCount > 0 && a.searchNextPayload(where, stream); {
 		remainingCount--
 	}
-	a.searchZipStream(where, stream)
+	a.searchZipStream(where, stream, false)
 	a.isTruncated = false // The end of a payload is not known.
 }
 

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,8 +24,6 @@ const (
 	encryptionFlag  = 1
 	// These methods store a stream with its own magic number.
 	methodBzip2, methodZstd, methodXZ = 12, 93, 95
-	// maxChecksumDepth selects the ZIP archives whose deflated members are compared with their checksums: a file, and its uncompressed members.
-	maxChecksumDepth = 2
 )
 
 // tensorMember matches the members in which PyTorch and NumPy store tensors.
@@ -67,10 +64,8 @@ func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, ar
 		case member.Method == zip.Store && !isEncrypted:
 			a.countDecodedBytes(signatureSize) // Members may overlap, and so repeat without bound.
 			a.searchFile(where.enterMember(member.Name), content)
-			if len(where) == 1 && (strings.HasSuffix(member.Name, ".npz") || strings.HasSuffix(member.Name, ".zip")) {
-				a.hasDamagedMember = a.hasDamagedMember || isDamagedZip(content)
-			}
-		case member.Method == zip.Deflate && !isEncrypted && len(where) <= maxChecksumDepth && member.CRC32 != 0: // PyTorch can omit the checksum.
+			a.checkNestedZip(where.enterMember(member.Name), content)
+		case member.Method == zip.Deflate && !isEncrypted && member.CRC32 != 0: // PyTorch can omit the checksum.
 			checksum := crc32.NewIEEE()
 			a.searchStream(where.enterMember(member.Name), io.TeeReader(flate.NewReader(content), checksum))
 			a.hasDamagedMember = a.hasDamagedMember || checksum.Sum32() != member.CRC32
@@ -78,31 +73,6 @@ func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, ar
 			a.searchZipMember(where.enterMember(member.Name), member.Flags, member.Method, content)
 		}
 	}
-}
-
-// isDamagedZip reports whether file starts as a ZIP archive, but has no directory, or a stored member with a wrong checksum.
-func isDamagedZip(file *io.SectionReader) bool {
-	magic := make([]byte, len(zipMagic))
-	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != zipMagic {
-		return false
-	}
-	archive, _ := zip.NewReader(file, file.Size())
-	if archive == nil {
-		return true
-	}
-	remainingBytes := file.Size() // Members may overlap.
-	for _, member := range archive.File {
-		content, err := member.OpenRaw()
-		if err != nil || member.Method != zip.Store || member.Flags&encryptionFlag != 0 || member.CRC32 == 0 {
-			continue
-		}
-		checksum := crc32.NewIEEE()
-		readBytes, _ := io.Copy(checksum, content) // sourceReader reports a read error.
-		if remainingBytes -= readBytes; remainingBytes < 0 || checksum.Sum32() != member.CRC32 {
-			return true
-		}
-	}
-	return false
 }
 
 func (a *archiveSearch) searchZipMember(where location, flags, method uint16, content io.Reader) {
@@ -130,18 +100,24 @@ type localHeader struct {
 
 // searchZipStream follows the local headers of an archive inside a compressed stream.
 // Package zip needs the central directory, which may come after many gigabytes.
-func (a *archiveSearch) searchZipStream(where location, stream *bufio.Reader) {
+// isArchive is set if stream starts with the archive. Its members are then verified, as far as each directly follows the previous one.
+func (a *archiveSearch) searchZipStream(where location, stream *bufio.Reader, isArchive bool) {
+	const maxDescriptorSize = 24
 	// The zero bytes of Version and Method tell a header from tensor data that has the magic number.
 	isHeader := func(data []byte, _ uint32) bool { return data[5] == 0 && data[9] == 0 && data[4] < 64 }
 	for a.ctx.Err() == nil {
-		_, _ = io.Copy(io.Discard, &delimitedReader{stream: stream, magic: zipMagic, isDelimiter: isHeader})
+		skippedBytes, _ := io.Copy(io.Discard, &delimitedReader{stream: stream, magic: zipMagic, isDelimiter: isHeader})
+		isArchive = isArchive && skippedBytes <= maxDescriptorSize
 		var header localHeader
 		if binary.Read(stream, binary.LittleEndian, &header) != nil {
 			return
 		}
 		name, _ := stream.Peek(int(header.NameLength))
 		member := where.enterMember(string(name))
-		_, _ = stream.Discard(len(name) + int(header.ExtraLength))
+		_, _ = stream.Discard(len(name))
+		extra, _ := stream.Peek(int(header.ExtraLength))
+		storedSize := findStoredSize(header, extra)
+		_, _ = stream.Discard(len(extra))
 		var content io.Reader
 		switch {
 		case header.Method == zip.Deflate:
@@ -150,12 +126,23 @@ func (a *archiveSearch) searchZipStream(where location, stream *bufio.Reader) {
 			content = &delimitedReader{stream: stream, magic: descriptorMagic, isDelimiter: func(data []byte, offset uint32) bool {
 				return binary.LittleEndian.Uint32(data[8:]) == offset
 			}}
-		case header.CompressedSize == math.MaxUint32: // ZIP64
+		case storedSize < 0:
 			content = &delimitedReader{stream: stream, magic: zipMagic, isDelimiter: isHeader}
 		default:
-			content = io.LimitReader(stream, int64(header.CompressedSize))
+			content = io.LimitReader(stream, storedSize)
 		}
-		a.searchZipMember(member, header.Flags, header.Method, content)
+		// The stored members of a file itself are compared as they are uploaded.
+		if !isArchive || storedSize == 0 || header.Flags&encryptionFlag != 0 || header.Method != zip.Deflate && (header.Method != zip.Store || len(where) == 1) {
+			a.searchZipMember(member, header.Flags, header.Method, content)
+			continue
+		}
+		verified := &checksumReader{source: content}
+		if header.Method == zip.Deflate {
+			verified.source = flate.NewReader(content)
+		}
+		a.searchStream(member, verified)
+		isDamaged, isTruncated := verifyStreamedMember(header, storedSize, verified, stream)
+		a.hasDamagedMember = a.hasDamagedMember || isDamaged || isTruncated && len(where) > 1 && where.isWholeZipName()
 	}
 }
 

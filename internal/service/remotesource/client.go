@@ -17,8 +17,8 @@ import (
 const maxRedirectCount = 10
 
 var (
-	// urlSecret matches the user information and the query of a URL within a message.
-	urlSecret = regexp.MustCompile(`(//)[^/\s"]*@|\?(\\.|[^"])*`)
+	// urlSecret matches the user information and the query of a URL within a message, and a quoted one for which mayHavePassword is true.
+	urlSecret = regexp.MustCompile(`("https?://)[^/"@]*:\d+/(?:\\.|[^"])*@(?:\\.|[^"])*|(//)[^/\s"]*@|\?(\\.|[^"])*`)
 	// errorCode matches the reason that a hub gives for a status. Its free text is never shown, since it may quote the request.
 	errorCode = regexp.MustCompile(`^([A-Z][a-z]+){1,5}$`)
 )
@@ -170,7 +170,7 @@ func (c *httpClient) sendGet(ctx context.Context, target *url.URL, byteRange str
 // redactedError hides the parts of URLs that may be credentials, such as the signature of a redirect's target.
 type redactedError struct{ cause error }
 
-func (e redactedError) Error() string { return urlSecret.ReplaceAllString(e.cause.Error(), "$1") }
+func (e redactedError) Error() string { return urlSecret.ReplaceAllString(e.cause.Error(), "$1$2") }
 func (e redactedError) Unwrap() error { return e.cause }
 
 // parseHTTPURL never quotes text in its error.

@@ -14,6 +14,12 @@ import (
 
 // This file reads a blob from a server that ignores Range.
 
+// copyAttempts is what the attempts of one copy share. Each starts again.
+type copyAttempts struct {
+	maxCopiedBytes int64         // Only an attempt that exceeds it counts as progress.
+	extraTimeout   time.Duration // added to headerTimeout, so that each stall doubles the longest permitted pause
+}
+
 // waitForCopy sets readCopy, unless a concurrent call does.
 func (b *blob) waitForCopy(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -28,7 +34,7 @@ func (b *blob) waitForCopy(ctx context.Context) error {
 	if b.readCopy.Load() != nil {
 		return nil
 	}
-	var maxCopiedBytes int64
+	var attempts copyAttempts
 	return b.client.callDuringOutage(ctx, func() error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
@@ -37,31 +43,34 @@ func (b *blob) waitForCopy(ctx context.Context) error {
 			return err
 		}
 		defer response.Body.Close()
-		return b.copyResponse(response, cancel, &maxCopiedBytes)
+		return b.copyResponse(response, cancel, &attempts)
 	})
 }
 
 // copyResponse stores response, which has the whole content, and sets readCopy, and size if that is negative. cancel ends the
-// response. Each attempt starts again, so only one that exceeds maxCopiedBytes, which it updates, counts as progress.
-func (b *blob) copyResponse(response *http.Response, cancel context.CancelCauseFunc, maxCopiedBytes *int64) error {
+// response.
+func (b *blob) copyResponse(response *http.Response, cancel context.CancelCauseFunc, attempts *copyAttempts) error {
 	file, readRange, err := createTemporaryFile()
 	if err != nil {
 		return err
 	}
-	stall := &temporaryError{cause: fmt.Errorf("no data within %s", headerTimeout), isStall: true}
-	timeout := time.AfterFunc(headerTimeout, func() { cancel(stall) })
-	defer timeout.Stop()
-	body := io.Reader(timeoutReader{response.Body, timeout})
+	timeout := headerTimeout + attempts.extraTimeout
+	stall := &temporaryError{cause: fmt.Errorf("no data within %s", timeout), isStall: true}
+	timer := time.AfterFunc(timeout, func() { cancel(stall) })
+	defer timer.Stop()
+	body := io.Reader(timeoutReader{response.Body, timer, timeout})
 	if b.size >= 0 {
 		body = io.LimitReader(body, b.size+1)
 	}
 	size, err := io.Copy(file, body)
-	if size > *maxCopiedBytes {
-		*maxCopiedBytes = size
+	if size > attempts.maxCopiedBytes {
+		attempts.maxCopiedBytes = size
 		b.client.recordProgress()
 	}
 	switch _, isLocal := errors.AsType[*fs.PathError](err); {
-	case isLocal, errors.Is(err, stall):
+	case isLocal:
+	case errors.Is(err, stall):
+		attempts.extraTimeout = min(2*timeout, maxHeaderTimeout) - headerTimeout
 	case err != nil:
 		err = &temporaryError{cause: err}
 	case size < b.size:
@@ -79,14 +88,15 @@ func (b *blob) copyResponse(response *http.Response, cancel context.CancelCauseF
 	return fmt.Errorf("copy it to TMPDIR, since %s: %w", errRangeIgnored.Error(), err)
 }
 
-// timeoutReader restarts timeout with headerTimeout before each read of body.
+// timeoutReader restarts timer with timeout before each read of body.
 type timeoutReader struct {
 	body    io.Reader
-	timeout *time.Timer
+	timer   *time.Timer
+	timeout time.Duration
 }
 
 func (r timeoutReader) Read(data []byte) (int, error) {
-	r.timeout.Reset(headerTimeout)
-	defer r.timeout.Stop()
+	r.timer.Reset(r.timeout)
+	defer r.timer.Stop()
 	return r.body.Read(data)
 }

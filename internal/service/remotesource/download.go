@@ -21,14 +21,17 @@ func openDownload(ctx context.Context, source, hexDigest string) (*snapshot, err
 		return nil, fmt.Errorf("--sha256: %w", err)
 	}
 	files, client := newSnapshot(target.Scheme+"://"+target.Host+target.EscapedPath()), newHTTPClient(target)
+	if mayHavePassword(source) {
+		files.location = RedactArgument(source)
+	}
 	_, name := path.Split(target.Path)
 	if name == "" {
 		return nil, fmt.Errorf("source %q names no file, expected a URL such as https://HOST/model.gguf", files)
 	}
 	files.strippedDirectory = path.Dir(target.Path)
 	content := &blob{client: client, url: target, size: -1}
-	var maxCopiedBytes int64
-	err = client.callDuringOutage(ctx, func() error { return content.probeSize(ctx, &maxCopiedBytes) })
+	var attempts copyAttempts
+	err = client.callDuringOutage(ctx, func() error { return content.probeSize(ctx, &attempts) })
 	if err == nil && content.size < 0 {
 		err = content.waitForCopy(ctx)
 	}
@@ -42,8 +45,8 @@ func openDownload(ctx context.Context, source, hexDigest string) (*snapshot, err
 }
 
 // probeSize sets size, unless the server states none. It sends no HEAD, since a presigned URL is valid
-// for one method. If the server ignores Range, it calls copyResponse with maxCopiedBytes.
-func (b *blob) probeSize(ctx context.Context, maxCopiedBytes *int64) error {
+// for one method. If the server ignores Range, it calls copyResponse with attempts.
+func (b *blob) probeSize(ctx context.Context, attempts *copyAttempts) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	response, err := b.sendGet(ctx, b.url, "bytes=0-0")
@@ -52,7 +55,7 @@ func (b *blob) probeSize(ctx context.Context, maxCopiedBytes *int64) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusPartialContent {
-		return b.copyResponse(response, cancel, maxCopiedBytes)
+		return b.copyResponse(response, cancel, attempts)
 	}
 	_, _, b.size = parseContentRange(response.Header.Get("Content-Range"))
 	b.expectsRedirect.Store(response.Request.Response != nil)

@@ -98,14 +98,21 @@ func (r hubRepository) listRevision(ctx context.Context, revision, selectedPath 
 		if entry.Path == selectedPath && entry.Type != "directory" {
 			files.strippedDirectory, key, isSelected = path.Dir(selectedPath), path.Base(selectedPath), true
 		}
-		if !isSelected || entry.Type == "directory" {
+		directory, name := path.Split(entry.Path)
+		below, isEnclosing := strings.CutPrefix(selectedPath, directory)
+		if !isSelected && !isEnclosing || entry.Type == "directory" {
+			return nil
+		}
+		content := &blob{client: r.client, size: entry.Size, url: r.client.origin.JoinPath(r.name, "resolve", commit.SHA, (&url.URL{Path: entry.Path}).EscapedPath())}
+		if !isSelected {
+			key = strings.Repeat(parentPrefix, 1+strings.Count(below, "/")) + name
+			files.enclosing[key] = snapshotFile{chunking.Object{Key: key, Size: entry.Size}, content.readRange}
 			return nil
 		}
 		digest, err := entry.parseDigest()
 		if err != nil {
 			return fmt.Errorf("file %q: %w%s", entry.Path, err, r.client.credentialsHint)
 		}
-		content := &blob{client: r.client, size: entry.Size, url: r.client.origin.JoinPath(r.name, "resolve", commit.SHA, (&url.URL{Path: entry.Path}).EscapedPath())}
 		return files.addFile(chunking.Object{Key: key, Size: entry.Size, Digest: digest}, content.readRange)
 	})
 	if err == nil && len(files.files) == 0 {

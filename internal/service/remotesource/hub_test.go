@@ -295,3 +295,13 @@ func TestStaleShardIndexIsAcceptedOnlyInAnImmutableRevision(t *testing.T) {
 	_, err = hashListing(t.Context(), listing)
 	require.ErrorContains(t, err, "if it is stale, leave it out with --exclude")
 }
+
+func TestHubDirectoryWithinAnUncommittedOrbaxCheckpointIsRefused(t *testing.T) {
+	const uncommitted = `{"commit_timestamp_nsecs": null}`
+	startHub(t, writeFiles(t, map[string]string{
+		"1/_CHECKPOINT_METADATA": uncommitted, "1/params/d/chunk": "1",
+		"10/_CHECKPOINT_METADATA": uncommitted, "10/commit_success.txt": "done", "10/params/d/chunk": "10",
+	}), nil)
+	requireFailure(t, hubSource+"/1/params/d", Options{}, "Orbax has not finished")
+	requireFiles(t, hubSource+"/10/params/d", Options{}, map[string]string{"chunk": "10"})
+}

@@ -3,6 +3,7 @@ package remotesource
 import (
 	"context"
 	"io"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,11 +15,11 @@ import (
 
 func TestDocumentAfterDocumentTimeoutIsFetched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 130*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
 		require.NoError(t, new(retrier).fetchDocument(ctx, func(ctx context.Context) error {
-			if !wakeup.Sleep(ctx, documentTimeout+time.Second) {
-				return &temporaryError{cause: ctx.Err(), isStall: true}
+			if !wakeup.Sleep(ctx, 4*documentTimeout+time.Second) {
+				return &temporaryError{cause: ctx.Err()} // as readDocument
 			}
 			return nil
 		}))
@@ -38,6 +39,26 @@ func TestBodyAfterBodyTimeoutIsRead(t *testing.T) {
 				writer.CloseWithError(ctx.Err())
 			}()
 			return reader, nil
+		}))
+	})
+}
+
+func TestLateBodyWithoutRangesIsCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		content, attempts := &blob{client: &httpClient{}, size: 1}, &copyAttempts{}
+		require.NoError(t, content.client.callDuringOutage(ctx, func() error {
+			ctx, cancel := context.WithCancelCause(ctx)
+			defer cancel(nil)
+			reader, writer := io.Pipe()
+			go func() {
+				if wakeup.Sleep(ctx, 2*headerTimeout+time.Second) {
+					_, _ = writer.Write([]byte{0})
+				}
+				writer.CloseWithError(context.Cause(ctx))
+			}()
+			return content.copyResponse(&http.Response{Body: reader}, cancel, attempts)
 		}))
 	})
 }

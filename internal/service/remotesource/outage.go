@@ -208,8 +208,9 @@ func (r *retrier) fetchDocument(ctx context.Context, fetch func(context.Context)
 		attemptCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no complete response within %s", timeout))
 		defer cancel()
 		err := fetch(attemptCtx)
-		if attemptCtx.Err() != nil {
+		if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
 			timeout = min(2*timeout, maxHeaderTimeout)
+			return &temporaryError{cause: err, isStall: true}
 		}
 		return err
 	})

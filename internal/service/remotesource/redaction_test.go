@@ -1,12 +1,12 @@
 package remotesource
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestSecretThatStartsLikeAPortIsRedacted(t *testing.T) {
@@ -20,6 +20,17 @@ func TestSecretThatStartsLikeAPortIsRedacted(t *testing.T) {
 }
 
 func TestPasswordThatStartsLikeAPortIsRedactedInAnHTTPSURL(t *testing.T) {
-	actual := RedactArgument("https://user:12/SECRET@host/model.bin")
-	knownissue.ExpectFailure(t, "an unescaped password of digits, a slash and more is printed as a port and a path", strings.Contains(actual, "SECRET"))
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	closed := httptest.NewServer(http.NotFoundHandler())
+	closed.Close()
+	for _, source := range []string{"/SECRET@host/model.bin", "/SECRET?SECRET@host/model.bin", "/SECRET@SECRET@host/"} {
+		require.Equal(t, "https://...", RedactArgument("https://user:12"+source))
+		require.Equal(t, "oci://...", RedactArgument("oci://user:12"+source))
+		_, err := openDownload(t.Context(), server.URL+source, strings.Repeat("0", 64))
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "SECRET")
+		_, err = closed.Client().Get(closed.URL + source) //nolint:bodyclose // There is no response.
+		require.NotContains(t, redactedError{err}.Error(), "SECRET")
+	}
 }

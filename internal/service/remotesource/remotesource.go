@@ -31,6 +31,8 @@ var (
 	userInformation = regexp.MustCompile(`(?s)^([^/]*/+)(?:[^/@]*:.*|[^/]*)@`)
 	// hostWithPort starts a URL without user information, although an @ may follow. Only these schemes have a port.
 	hostWithPort = regexp.MustCompile(`(?i)^[\s"']*(oci|https?):/+[^/@]*:\d+/`)
+	// digestReference matches the only @ of an artifact's reference.
+	digestReference = regexp.MustCompile(`^[^@]*@sha\d+:[[:xdigit:]]*$`)
 )
 
 // splitScheme returns the scheme of source in lower case, or "" for a local path, and the text after it.
@@ -47,10 +49,18 @@ func RedactArgument(argument string) string {
 	if !IsURL(argument) && !supportedScheme.MatchString(argument) {
 		return argument
 	}
-	if !hostWithPort.MatchString(argument) {
+	switch {
+	case mayHavePassword(argument):
+		return supportedScheme.FindString(argument) + "/..."
+	case !hostWithPort.MatchString(argument):
 		argument = userInformation.ReplaceAllString(argument, "$1")
 	}
 	return argument[:strings.IndexAny(argument+"?", "?#")]
+}
+
+// mayHavePassword reports whether the host, the port and the path of a URL could also be user information, with a password that starts with digits.
+func mayHavePassword(text string) bool {
+	return hostWithPort.MatchString(text) && strings.Contains(text, "@") && !digestReference.MatchString(text)
 }
 
 // IsSameStorage reports whether both sources are local paths, or both are in the object store.

@@ -183,7 +183,7 @@ func (b *s3Bucket) ListObjects(ctx context.Context, visit func(chunking.Object) 
 			return err
 		}
 		for _, listed := range page.Contents {
-			object, err := b.decodeObject(listed, page.EncodingType)
+			object, err := decodeObject(listed, page.EncodingType, b.prefix)
 			if err != nil {
 				return err
 			}
@@ -204,16 +204,16 @@ func (b *s3Bucket) ListObjects(ctx context.Context, visit func(chunking.Object) 
 	}
 }
 
-func (b *s3Bucket) decodeObject(listed types.Object, encoding types.EncodingType) (_ chunking.Object, err error) {
+func decodeObject(listed types.Object, encoding types.EncodingType, prefix string) (_ chunking.Object, err error) {
 	key := aws.ToString(listed.Key)
 	if encoding == types.EncodingTypeUrl {
 		if key, err = url.QueryUnescape(key); err != nil {
 			return chunking.Object{}, fmt.Errorf("decode key %q: %w", aws.ToString(listed.Key), err)
 		}
 	}
-	relativeKey, hasPrefix := strings.CutPrefix(key, b.prefix)
+	relativeKey, hasPrefix := strings.CutPrefix(key, prefix)
 	if size := aws.ToInt64(listed.Size); !hasPrefix || size < 0 {
-		return chunking.Object{}, fmt.Errorf("the store listed key %q of %d bytes, expected prefix %q and a size", key, size, b.prefix)
+		return chunking.Object{}, fmt.Errorf("the store listed key %q of %d bytes, expected prefix %q and a size", key, size, prefix)
 	}
 	version := formatVersion(listed.ETag, listed.LastModified)
 	return chunking.Object{
@@ -239,7 +239,7 @@ func (b *s3Bucket) ReadObject(ctx context.Context, object chunking.Object, offse
 // requestRange returns size bytes from offset of that version of object.
 func (b *s3Bucket) requestRange(ctx context.Context, object chunking.Object, offset int64, size int) (io.ReadCloser, error) {
 	byteRange := formatRange(offset, size)
-	request := &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + object.Key), Range: new("bytes=" + byteRange)}
+	request := &s3.GetObjectInput{Bucket: &b.name, Key: new(b.resolveKey(object.Key)), Range: new("bytes=" + byteRange)}
 	if strings.HasPrefix(object.Version, `"`) {
 		request.IfMatch = &object.Version
 	}

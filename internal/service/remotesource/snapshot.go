@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"strings"
 
 	"rackswarm/internal/format/chunking"
@@ -24,6 +25,8 @@ type snapshot struct {
 	files    map[string]snapshotFile // by key
 	// strippedDirectory is the selected directory, or that of the selected file.
 	strippedDirectory string
+	// enclosing has the files of the directories above the selection, by the keys of chunking.Subtree.
+	enclosing map[string]snapshotFile
 }
 
 type snapshotFile struct {
@@ -33,7 +36,7 @@ type snapshotFile struct {
 }
 
 func newSnapshot(location string) *snapshot {
-	return &snapshot{location: location, files: map[string]snapshotFile{}}
+	return &snapshot{location: location, files: map[string]snapshotFile{}, enclosing: map[string]snapshotFile{}}
 }
 
 func (s *snapshot) addFile(object chunking.Object, readRange rangeReader) error {
@@ -69,7 +72,21 @@ func (s *snapshot) ListObjects(_ context.Context, visit func(chunking.Object) er
 }
 
 func (s *snapshot) ReadObject(ctx context.Context, object chunking.Object, offset int64, data []byte) error {
-	return s.files[object.Key].readRange(ctx, offset, data)
+	file, isListed := s.files[object.Key]
+	if !isListed {
+		file = s.enclosing[object.Key]
+	}
+	return file.readRange(ctx, offset, data)
+}
+
+// ListEnclosingObjects implements chunking.Subtree.
+func (s *snapshot) ListEnclosingObjects(_ context.Context, name string) (objects []chunking.Object, _ error) {
+	for key, file := range s.enclosing {
+		if path.Base(key) == name {
+			objects = append(objects, file.Object)
+		}
+	}
+	return objects, nil
 }
 
 // createTemporaryFile returns storage for content that can only be received in order. The

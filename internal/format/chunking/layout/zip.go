@@ -39,7 +39,9 @@ func (t *Table) parseZip(file *io.SectionReader) ([]Tensor, error) {
 			compressedBytes += member.CompressedSize64
 		}
 		offset, err := member.DataOffset()
-		if err != nil {
+		if errors.Is(err, zip.ErrFormat) && index > 0 && path.Ext(t.Path) != ".distcp" { // The member has lost its header.
+			return nil, errTruncated
+		} else if err != nil {
 			return nil, err
 		}
 		// PyTorch can omit the checksum.

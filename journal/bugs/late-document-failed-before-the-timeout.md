@@ -1,0 +1,11 @@
+# A late manifest or listing failed before `--timeout`
+
+**Found by.** A model, as an independent tester.
+
+**How it showed.** A response after 65 s failed after 91 s, despite `--timeout 300s`.
+
+**Cause.** The expiry of an attempt was no stall, so the limit for outages ended the retries. The test's callback had marked it as one.
+
+**Fix.** `fetchDocument` marks its own expiry as a stall.
+
+**Tests.** `TestDocumentAfterDocumentTimeoutIsFetched`.

@@ -1,0 +1,13 @@
+# A ZIP member without its signature was activated
+
+**Found by.** A model, as an independent tester.
+
+**How it showed.** `publish` accepted an `.npz` file with a damaged header of a later member, and a `.keras` file whose `.npz` member had only zeros.
+
+**Cause.** Each check skipped what it could not parse.
+
+**Fix.** A header that the directory names must be valid. A member named `.npz` or `.zip` must not start with zeros, and one named `.npz` must not be empty.
+
+**Cost and limits.** Within a compressed stream no directory is read, so a member with a damaged signature is still skipped there.
+
+**Tests.** `TestZipMemberWithADamagedHeaderIsRefused`, `TestStoredZipArchiveInAZipArchiveIsComparedWithItsChecksums`.
