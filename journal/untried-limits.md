@@ -35,5 +35,5 @@ A model tried the limits that earlier entries had found only by reading. *Measur
 ## Not tried
 
 - What a program with stolen node or publisher credentials can do: false status and scheduling messages, floods of reports, and a second history. [The threat model](../docs/security.md#threat-model) grants these, and no such program was written.
-- A hook in state D beside the next one, an upload that Btrfs refuses although a rewrite would make room, and the 45 s for which a publisher that is killed after `Finish` holds its space.
+- An upload that Btrfs refuses although a rewrite would make room, and the 45 s for which a publisher that is killed after `Finish` holds its space.
 - A simulated run of 1 TB, `service/greedy` with a queue of 100 ms, and a tracker's memory for many servers times many channels.

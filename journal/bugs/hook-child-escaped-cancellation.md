@@ -6,12 +6,10 @@
 
 **Cause.** The agent found a hook's processes by their group and by a variable in their environment, and this child had neither.
 
-**Fix.** Before it signals the hook, the agent also lists the descendants of those processes, by ID and start time, and kills them too.
+**Fix.** The hook's shell gets [a marker](../hook-processes.md#options) in its `RLIMIT_LOCKS` before it runs. Every descendant inherits that, also after a double fork, which the earlier list of descendants missed.
 
-**Cost and limits.** A cancellation reads `/proc` once more. A process that has also lost its parent before then, as after a double fork, is still missed; only a cgroup would find it.
+**Cost and limits.** One more `exec` for each hook. A process that also resets that limit escapes. So does one without an environment, a parent and the hook's group, if the agent's hard limit is finite.
 
 **Related.** [The same child after the agent is killed](hook-child-outlived-a-killed-agent.md).
 
-**Tests.** `TestCancelledHookLeavesNoProcess`.
-
-**Expected failure.** `TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment`.
+**Tests.** `TestCancelledHookLeavesNoProcess`, `TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment`, `TestCancelledHookSparesTheServerOfAnEarlierRun`.

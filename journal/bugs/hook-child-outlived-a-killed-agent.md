@@ -6,8 +6,8 @@
 
 **Cause.** The supervisor killed the hook's process group, which orphaned the child. The restarted agent found neither the hook's variable in it nor an ancestor.
 
-**Fix.** The supervisor lists the descendants of the group from `/proc`, and kills them with it.
+**Fix.** The supervisor and the restarted agent also kill each process with [the hook's marker](hook-child-escaped-cancellation.md).
 
-**Cost and limits.** The group stops one scan of `/proc` later, and the kill follows within 0.35 s among 900 processes. A child that leaves the group and the environment during that scan is missed, as is one after a double fork. Without `grep`, only the group is killed.
+**Cost and limits.** Without `grep`, the supervisor kills only the group.
 
 **Test.** `TestSupervisorKillsTheDescendantsOfAnInterruptedHook`.

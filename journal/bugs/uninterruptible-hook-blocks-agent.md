@@ -8,6 +8,6 @@
 
 **Fix.** The agent stops waiting 1 s after its SIGKILL.
 
-**Cost.** The cancellation of such a hook delays all channels by about 8 s. The next hook may start while the blocked system call is pending.
+**Cost.** The cancellation of such a hook delays all channels by about 8 s. [The next hook waits for it](hook-ran-beside-a-blocked-one.md).
 
 **Tests.** `TestWaitEndsAlthoughTheProcessOutlivesItsCancellation`, with a process that gets no signal. The original case, with a blocked write, passed too.

@@ -51,6 +51,6 @@ func TestDrainOfAnUnsubscribedChannelIsEnded(t *testing.T) {
 	agent.Stop()
 	agent.Args[slices.Index(agent.Args, "adapter-*")] = "other-*"
 	agent.Start()
-	log.waitForLineCount(t, 5)
-	require.Equal(t, []string{"drain-v1", "load-v1", "drain-a1", "load-a1", "load-v1"}, log.readLines())
+	log.waitForLineCount(t, 6)
+	require.Equal(t, []string{"drain-v1", "load-v1", "drain-a1", "load-a1", "drain-v1", "load-v1"}, log.readLines())
 }

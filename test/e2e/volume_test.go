@@ -23,13 +23,10 @@ type volume struct {
 	reservePercent       uint64 // the default of the node's role
 }
 
-// restartOnVolume gives node an empty file system of the given kind, or skips the test.
-func restartOnVolume(t *testing.T, node *Node, kind string) volume {
+// createVolume returns an empty file system of the given kind for directory, or skips the test.
+func createVolume(t *testing.T, directory, kind string) volume {
 	t.Helper()
-	v := volume{t: t, imagePath: filepath.Join(t.TempDir(), "image"), directory: node.DataDirectory, reservePercent: 5}
-	if node.Args[0] == "origin" {
-		v.reservePercent = 1
-	}
+	v := volume{t: t, imagePath: filepath.Join(t.TempDir(), "image"), directory: directory, reservePercent: 5}
 	require.NoError(t, os.WriteFile(v.imagePath, nil, 0o600))
 	require.NoError(t, os.Truncate(v.imagePath, volumeSize))
 	args := []string{"-q", v.imagePath}
@@ -38,6 +35,16 @@ func restartOnVolume(t *testing.T, node *Node, kind string) volume {
 	}
 	if output, err := exec.CommandContext(t.Context(), "mkfs."+kind, args...).CombinedOutput(); err != nil {
 		t.Skipf("needs mkfs.%s: %v: %s", kind, err, output)
+	}
+	return v
+}
+
+// restartOnVolume gives node an empty file system of the given kind, or skips the test.
+func restartOnVolume(t *testing.T, node *Node, kind string) volume {
+	t.Helper()
+	v := createVolume(t, node.DataDirectory, kind)
+	if node.Args[0] == "origin" {
+		v.reservePercent = 1
 	}
 	node.Stop()
 	mountAt(t, v.directory, "-o", "loop", v.imagePath)

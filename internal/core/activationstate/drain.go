@@ -12,8 +12,15 @@ func (m *Machine) CanAdoptDrain() bool {
 	return m.config.HasPreActivationHook && m.Current != Release{} && m.HookState != fleetstatus.HookFailed && !m.isChannelRemoved
 }
 
-// AdoptDrain completes the ActionDelegateDrain of another channel. Attempt must be zero.
-func (m *Machine) AdoptDrain() { m.IsDrained = true }
+// AdoptDrain completes the ActionDelegateDrain of another channel. Attempt must be zero. Unless isRecent
+// is set, an overlapping hook or an operator may have returned the server to service, so its hooks need a grant.
+func (m *Machine) AdoptDrain(isRecent bool) {
+	if isRecent {
+		m.IsDrained = true
+	} else {
+		m.RequestReload()
+	}
+}
 
 // hasNoRelease reports whether the channel has nothing for which its hook could run.
 func (m *Machine) hasNoRelease() bool {
@@ -30,7 +37,8 @@ func (v *View) resolveOrphanedDrain() {
 	switch {
 	case !v.HasOrphanedDrain() || !v.inputs.IsCaughtUp:
 	case v.CanAdoptDrain():
-		v.IsDrained, v.HasFailedUndrain = true, false
+		v.HasFailedUndrain = false
+		v.AdoptDrain(false)
 	case !v.inputs.HasDrainAdopter && v.inputs.Fleet.IsCordoned(v.config.Self.Name):
 		v.HasFailedUndrain = false
 	}

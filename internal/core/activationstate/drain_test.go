@@ -40,7 +40,7 @@ func TestDrainOfAFirstReleaseIsEndedByAnotherChannel(t *testing.T) {
 		s.FinishAction(result)
 		require.Equal(t, []string{"delegate-drain"}, s.runActions())
 		require.Equal(t, []bool{false, true}, []bool{s.CanAdoptDrain(), other.CanAdoptDrain()})
-		other.AdoptDrain()
+		other.AdoptDrain(true)
 		require.Equal(t, "load v1", other.startAction())
 	}
 }
@@ -167,4 +167,13 @@ func TestFailedReleaseKeepsItsServerDrainedBesideAnAdopter(t *testing.T) {
 	s.publishRelease("v2")
 	s.failingActions, s.inputs.HasDrainAdopter = []string{"load v2"}, true
 	require.Equal(t, []string{"drain v2", "switch v2", "load v2"}, s.runActions())
+}
+
+func TestDrainThatMayHaveEndedIsAdoptedUnderAGrant(t *testing.T) {
+	s := newTestServer(Config{HasPreActivationHook: true})
+	s.AdoptDrain(false)
+	inputs := s.getInputs()
+	inputs.Assignment.GrantedPosition = record.Position{}
+	require.Zero(t, s.Decide(inputs))
+	require.Equal(t, []string{"drain v1", "load v1"}, s.runActions())
 }

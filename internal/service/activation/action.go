@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"rackswarm/internal/core/activationstate"
@@ -30,9 +29,12 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 		case activationstate.ActionSwitch:
 			err = a.retrySwitch(ctx, machine)
 		case activationstate.ActionDelegateDrain:
-			err = a.delegateDrain(ctx)
+			err = a.delegateDrain(ctx, machine.IsDrained)
 		default:
-			err = a.runHook(ctx, action.Kind, input)
+			if err = a.waitForBlockedHook(ctx); err == nil {
+				err = a.runHook(ctx, action.Kind, input)
+				a.recordBlockedHook(input.id, err)
+			}
 		}
 		result := activationstate.Result{Duration: time.Since(startedAt)}
 		if err != nil {
@@ -90,6 +92,27 @@ func (a *Activator) logSwitch(attempt activationstate.Attempt) {
 	}
 }
 
+// recordBlockedHook makes the next hook wait if err reports a blocked process of the run with hookID. One of a health check delays nothing.
+func (a *Activator) recordBlockedHook(hookID string, err error) {
+	if blocked, isBlocked := errors.AsType[*blockedProcessError](err); isBlocked && blocked.hookID == hookID && *a.blockedHookID.Load() == "" {
+		a.blockedHookID.Store(&hookID)
+	}
+}
+
+// waitForBlockedHook precedes each hook, which the pending system call of an earlier one could undo.
+func (a *Activator) waitForBlockedHook(ctx context.Context) error {
+	hookID := *a.blockedHookID.Load()
+	if hookID == "" {
+		return nil
+	}
+	a.config.Logger.Warn("waiting for the blocked processes of a cancelled hook")
+	err := hookProcesses{id: hookID}.killAll(ctx, a.config.Hook.Timeout)
+	if err == nil {
+		a.blockedHookID.Store(new(""))
+	}
+	return err
+}
+
 // runHook performs ActionDrain or ActionLoad.
 func (a *Activator) runHook(ctx context.Context, kind activationstate.ActionKind, input hookInput) error {
 	input.output = &outputRecorder{}
@@ -98,21 +121,21 @@ func (a *Activator) runHook(ctx context.Context, kind activationstate.ActionKind
 	logger := a.config.Logger.With("release", input.releaseName)
 	if kind == activationstate.ActionDrain {
 		err := a.config.Hook.drain(ctx, input)
+		a.drainEvent.Store(eventCount.Add(1))
 		if err != nil && ctx.Err() == nil {
 			logger.Error("pre-activation hook failed", "error", err)
 		}
 		return err
 	}
-	// The hook may enable the service before a drain that begins after this point.
-	drained := slices.DeleteFunc(slices.Clone(a.config.Server.ListActivators()), func(other *Activator) bool {
-		return other == a || !other.GetMachine().HasFailedUndrain
-	})
+	startEvent := eventCount.Add(1)
 	err := a.config.Hook.load(ctx, input)
 	switch {
 	case err == nil:
 		logger.Info("activation hook succeeded")
-		for _, other := range drained {
-			other.reportUndrain()
+		for _, other := range a.config.Server.ListActivators() {
+			if other != a && a.config.Hook.Command != "" {
+				other.reportUndrain(startEvent)
+			}
 		}
 	case ctx.Err() != nil:
 		logger.Warn("activation hook interrupted")

@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,5 +26,25 @@ func TestSuccessfulHookEndsTheFailedUndrainOfAnotherChannel(t *testing.T) {
 		other.prepareAction(activationstate.Action{Kind: activationstate.ActionLoad})(t.Context(), make(chan activationstate.Result, 1))
 		failed.decide()
 		require.Equal(t, isExpected, failed.stored.State.HasFailedUndrain, command)
+	}
+}
+
+func TestHookEndsTheDrainOfAChannelThatFailsMeanwhile(t *testing.T) {
+	for _, isDrainLater := range []bool{false, true} {
+		failed, server := newTestServer(t, "false").openActivator(), newTestServer(t, "true")
+		other := server.openActivator()
+		other.config.Server = serverWithChannels{server, []*Activator{failed, other}}
+		steps := []func(){
+			func() { require.NoError(t, failed.runHook(t.Context(), activationstate.ActionDrain, newHookInput(t))) },
+			func() { require.NoError(t, other.runHook(t.Context(), activationstate.ActionLoad, newHookInput(t))) },
+		}
+		if isDrainLater {
+			slices.Reverse(steps)
+		}
+		steps[0]()
+		steps[1]()
+		failed.machine.HasFailedUndrain = true
+		failed.decide()
+		require.Equal(t, isDrainLater, failed.machine.HasFailedUndrain)
 	}
 }

@@ -62,19 +62,19 @@ type Config struct {
 
 // Activator activates the releases of one channel on one server.
 type Activator struct {
-	config      Config
-	historyPath string
-	wake        wakeup.Signal
-	// drainRequests has the channels that Run closes once it has stored Machine.AdoptDrain.
-	drainRequests chan chan struct{}
-	// isUndrainedByOther is set by reportUndrain until the next decision.
-	isUndrainedByOther atomic.Bool
-	published          atomic.Pointer[activationstate.Machine]
-	gapPosition        *record.Position // see history.GapPosition
-	watchdog           switchWatchdog
-	hookOutput         atomic.Pointer[outputRecorder]
-	switchError        atomic.Pointer[error]
-	saveError          atomic.Pointer[error] // points to the result of the last write
+	config        Config
+	historyPath   string
+	wake          wakeup.Signal
+	drainRequests chan drainRequest
+	// These are values of eventCount: the end of the last drain, and the argument of reportUndrain.
+	drainEvent, undrainEvent atomic.Uint64
+	published                atomic.Pointer[activationstate.Machine]
+	gapPosition              *record.Position // see history.GapPosition
+	watchdog                 switchWatchdog
+	hookOutput               atomic.Pointer[outputRecorder]
+	blockedHookID            atomic.Pointer[string] // see history.BlockedHookID
+	switchError              atomic.Pointer[error]
+	saveError                atomic.Pointer[error] // points to the result of the last write
 
 	// Only Run's goroutine uses the remaining fields.
 	machine   activationstate.Machine
@@ -87,7 +87,7 @@ type Activator struct {
 // running. A damaged history is discarded, which is safe because a server catches
 // up with the fleet before it activates.
 func Open(config Config) (*Activator, error) {
-	a := &Activator{config: config, historyPath: getHistoryPath(config.StateDirectory, config.Channel), wake: wakeup.NewSignal(), drainRequests: make(chan chan struct{})}
+	a := &Activator{config: config, historyPath: getHistoryPath(config.StateDirectory, config.Channel), wake: wakeup.NewSignal(), drainRequests: make(chan drainRequest)}
 	var err error
 	if a.stored, err = readHistory(a.historyPath, config.LinkedID); errors.Is(err, errDamagedHistory) {
 		config.Logger.Warn("activation history discarded", "error", err)
@@ -98,6 +98,7 @@ func Open(config Config) (*Activator, error) {
 		config.Logger.Warn("no space is reserved for the activation history", "error", err)
 	}
 	a.saveError.Store(new(error))
+	a.blockedHookID.Store(new(a.stored.BlockedHookID))
 	a.backup, a.gapPosition = a.loadBackup(), a.stored.GapPosition
 	a.killInterruptedHook(&a.stored)
 	markerPath := filepath.Join(config.StateDirectory, "probation-"+config.Channel+".json")
@@ -122,7 +123,9 @@ func (a *Activator) killInterruptedHook(stored *history) {
 	if stored.HookRunID == "" && !stored.State.HookState.IsUnfinished() {
 		return
 	}
-	if err := (&hookProcesses{id: a.computeHookID(stored.State.Current, stored.HookRunID)}).killAll(); err != nil {
+	processes := hookProcesses{id: a.computeHookID(stored.State.Current, stored.HookRunID)}
+	if err := processes.killAll(context.Background(), killTimeout); err != nil {
+		a.recordBlockedHook(processes.id, err)
 		a.config.Logger.Warn("interrupted activation hook not stopped", "error", err)
 	}
 }
@@ -167,10 +170,11 @@ func (a *Activator) Run(ctx context.Context) {
 			drainRequests = nil // The running hook may have enabled the service before that drain.
 		}
 		select {
-		case stored := <-drainRequests:
-			a.machine.AdoptDrain()
+		case request := <-drainRequests:
+			a.machine.AdoptDrain(request.isRecent)
+			a.drainEvent.Store(eventCount.Add(1))
 			a.commitChanges()
-			close(stored)
+			close(request.stored)
 		case result := <-action.results:
 			action.stop()
 			if a.machine.FinishAction(result); a.watchdog.stop() {
@@ -195,7 +199,7 @@ func (a *Activator) Run(ctx context.Context) {
 
 func (a *Activator) decide() activationstate.Action {
 	hasDrainAdopter := a.hasDrainAdopter() // A channel that has become idle has called reportUndrain before.
-	if a.isUndrainedByOther.Swap(false) {
+	if a.isUndrainedByOther() {
 		a.machine.HasFailedUndrain = false
 	}
 	inputs := a.config.Server.PrepareDecision(&a.machine)
@@ -216,7 +220,7 @@ func (a *Activator) decide() activationstate.Action {
 // commitChanges stores the machine's state, and then publishes the machine. The next call repeats a failed write.
 func (a *Activator) commitChanges() {
 	var err error
-	if next := (history{State: a.machine.State, HookRunID: a.hookRunID, GapPosition: a.gapPosition}); !reflect.DeepEqual(next, a.stored) {
+	if next := (history{State: a.machine.State, HookRunID: a.hookRunID, BlockedHookID: *a.blockedHookID.Load(), GapPosition: a.gapPosition}); !reflect.DeepEqual(next, a.stored) {
 		if err = next.write(a.historyPath); err == nil {
 			a.stored = next
 		} else if *a.saveError.Load() == nil {

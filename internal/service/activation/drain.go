@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/activationstate"
@@ -19,8 +20,17 @@ const delegationRetryDelay = time.Second
 
 var errNoDrainAdopter = errors.New("no channel has both a hook and a release")
 
+// drainRequest asks Run to store Machine.AdoptDrain, and then to close stored.
+type drainRequest struct {
+	isRecent bool
+	stored   chan struct{}
+}
+
+// eventCount orders the drains and the hooks of all channels.
+var eventCount atomic.Uint64
+
 // delegateDrain returns nil once another channel has stored the drain.
-func (a *Activator) delegateDrain(ctx context.Context) error {
+func (a *Activator) delegateDrain(ctx context.Context, isRecent bool) error {
 	for ctx.Err() == nil {
 		activators := a.config.Server.ListActivators()
 		index := slices.IndexFunc(activators, func(other *Activator) bool { return other != a && other.GetMachine().CanAdoptDrain() })
@@ -30,7 +40,7 @@ func (a *Activator) delegateDrain(ctx context.Context) error {
 		}
 		stored := make(chan struct{})
 		select {
-		case activators[index].drainRequests <- stored:
+		case activators[index].drainRequests <- drainRequest{isRecent, stored}:
 			<-stored
 			a.config.Logger.Info("the channel has no release, so the hook of another ends the drain", "other_channel", activators[index].config.Channel)
 			return nil
@@ -49,11 +59,16 @@ func (a *Activator) hasDrainAdopter() bool {
 	})
 }
 
-// reportUndrain clears State.HasFailedUndrain, since the hook of another channel has succeeded. It never blocks.
-func (a *Activator) reportUndrain() {
-	a.isUndrainedByOther.Store(true)
+// reportUndrain follows the success of another channel's hook, which has started at startEvent. It never blocks.
+func (a *Activator) reportUndrain(startEvent uint64) {
+	for last := a.undrainEvent.Load(); last < startEvent && !a.undrainEvent.CompareAndSwap(last, startEvent); {
+		last = a.undrainEvent.Load()
+	}
 	a.Wake()
 }
+
+// isUndrainedByOther reports whether such a hook has started after the last drain. An earlier one may have enabled the service before that.
+func (a *Activator) isUndrainedByOther() bool { return a.undrainEvent.Load() > a.drainEvent.Load() }
 
 // InheritDrains takes over the stored drain of each channel for which hasActivator is false, since that was removed
 // or unsubscribed. It precedes Run. After an error, the next process finds those drains again.

@@ -35,6 +35,8 @@ type history struct {
 	State activationstate.State `json:"state"`
 	// HookRunID is set while a hook runs. It tells that run from earlier ones, whose background processes must survive its cancellation.
 	HookRunID string `json:"hook_run_id,omitempty"`
+	// BlockedHookID is the hookInput.id of a cancelled run with a process that has outlived SIGKILL, until that has ended.
+	BlockedHookID string `json:"blocked_hook_id,omitempty"`
 	// GapPosition is nil unless the file was once lost, damaged or outdated. Activations after that position may be missing.
 	GapPosition *record.Position `json:"gap_position,omitempty"`
 }

@@ -24,6 +24,8 @@ const (
 	maxHookOutputBytes = 256
 	// hookIDVariable marks the descendants of a hook, also outside its process group.
 	hookIDVariable = "RACKSWARM_HOOK_ID"
+	// gateScript becomes the shell of a hook once the agent has written a line, and so has marked the process.
+	gateScript = `read -r rackswarm_gate && exec /bin/sh -c "$@" </dev/null`
 )
 
 // Hook holds the commands that control the inference service. Each is run by /bin/sh -c, and may be empty.
@@ -79,17 +81,17 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 	}
 	defer supervisor.close()
 
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", script, name, input.releaseName, input.releasePath, input.channel)
+	command := exec.CommandContext(ctx, "/bin/sh", "-c", gateScript, name, script, name, input.releaseName, input.releasePath, input.channel)
 	command.Env = append(os.Environ(), "RACKSWARM_RELEASE_NAME="+input.releaseName, "RACKSWARM_RELEASE_PATH="+input.releasePath,
 		"RACKSWARM_CHANNEL="+input.channel, "RACKSWARM_PREVIOUS_RELEASE_NAME="+input.previousName, "RACKSWARM_RELEASE_VARIANT="+input.variant, hookIDVariable+"="+input.id)
 	command.Stdout, command.Stderr = supervisor.hookOutput, supervisor.hookOutput
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	processes := &hookProcesses{id: input.id}
-	command.Cancel = func() error {
-		_, _ = processes.listRunning() // The signal orphans the children. killAll reports a failure.
-		return syscall.Kill(-command.Process.Pid, syscall.SIGTERM)
-	}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
 	command.WaitDelay = hookKillDelay
+	gate, err := command.StdinPipe()
+	if err != nil {
+		return err
+	}
 
 	// A service that the hook starts must not inherit the agent's timer slack.
 	unlockThread := timerslack.LockThread()
@@ -98,9 +100,12 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 	if err != nil {
 		return err
 	}
-	supervisor.attach(command.Process.Pid)
+	processes := hookProcesses{id: input.id}
+	_ = processes.markProcess(command.Process.Pid) // The process group and the environment still identify most descendants.
+	supervisor.attach(command.Process.Pid, processes.computeMarker())
+	_, _ = fmt.Fprintln(gate) // Wait reports a process that has ended.
 	if err = waitForExit(ctx, command); err != nil && ctx.Err() != nil {
-		err = errors.Join(fmt.Errorf("timed out after %s", timeout), processes.killAll())
+		err = errors.Join(fmt.Errorf("timed out after %s", timeout), processes.killAll(context.WithoutCancel(ctx), killTimeout))
 	} else {
 		supervisor.detach()
 	}

@@ -2,62 +2,88 @@ package activation
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/support/wakeup"
 )
 
-// hookProcesses finds the processes of one run of a hook: those with id in their environment, and their descendants. It is safe for concurrent use.
-type hookProcesses struct {
-	id    string
-	mutex sync.Mutex
-	// startTimes has those that were found, by process ID. It identifies a descendant after its parent has exited.
-	startTimes map[int]uint64
+// hookProcesses finds the processes of one run of a hook: those with its marker, or with id in their
+// environment, and their descendants.
+type hookProcesses struct{ id string }
+
+// computeMarker returns the soft RLIMIT_LOCKS of the processes. Linux does not enforce that limit, and a process
+// keeps it after it has left its session, its environment and its parent. See journal/hook-processes.md.
+func (h hookProcesses) computeMarker() uint64 {
+	digest := sha256.Sum256([]byte(h.id))
+	return binary.BigEndian.Uint64(digest[:])>>2 | 1<<62
 }
 
-// listRunning returns the IDs of the processes, without zombies.
-func (h *hookProcesses) listRunning() (processIDs []int, err error) {
+// markProcess gives the process, and so each that it starts later, the marker. It fails if the hard limit is finite.
+func (h hookProcesses) markProcess(processID int) error {
+	var limit unix.Rlimit
+	if err := unix.Prlimit(processID, unix.RLIMIT_LOCKS, nil, &limit); err != nil {
+		return err
+	}
+	limit.Cur = h.computeMarker()
+	return unix.Prlimit(processID, unix.RLIMIT_LOCKS, &limit, nil)
+}
+
+// listRunning returns the IDs of the processes, without zombies whose threads have all exited.
+func (h hookProcesses) listRunning() (processIDs []int, err error) {
 	processes, err := procfs.AllProcs()
 	if err != nil {
 		return nil, fmt.Errorf("list the processes of the hook: %w", err)
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	var found []procfs.ProcStat
+	marker := h.computeMarker()
 	children := map[int][]procfs.ProcStat{}
 	for _, process := range processes {
 		stat, err := process.Stat()
-		if err != nil || stat.State == "Z" || process.PID == os.Getpid() {
+		if err != nil || stat.State == "Z" && stat.NumThreads <= 1 || process.PID == os.Getpid() {
 			continue
 		}
 		variables, _ := process.Environ() // fails for a process that has exited, or belongs to another user
-		if startTime, isKnown := h.startTimes[process.PID]; isKnown && startTime == stat.Starttime || slices.Contains(variables, hookIDVariable+"="+h.id) {
+		var limit unix.Rlimit
+		_ = unix.Prlimit(process.PID, unix.RLIMIT_LOCKS, nil, &limit) // as does this
+		if limit.Cur == marker || slices.Contains(variables, hookIDVariable+"="+h.id) {
 			found = append(found, stat)
 		} else {
 			children[stat.PPID] = append(children[stat.PPID], stat)
 		}
 	}
-	h.startTimes = map[int]uint64{}
 	for index := 0; index < len(found); index++ {
 		stat := found[index]
-		h.startTimes[stat.PID], processIDs = stat.Starttime, append(processIDs, stat.PID)
+		processIDs = append(processIDs, stat.PID)
 		found = append(found, children[stat.PID]...)
 	}
 	return processIDs, nil
 }
 
-// killAll returns once none of the processes runs, except for those of another user.
-func (h *hookProcesses) killAll() error {
-	ctx, cancel := context.WithTimeout(context.Background(), killTimeout)
+// blockedProcessError reports a process that outlives SIGKILL, since it is blocked in the kernel.
+type blockedProcessError struct {
+	hookID    string
+	processID int
+}
+
+func (e *blockedProcessError) Error() string {
+	return fmt.Sprintf("process %d of a cancelled hook is blocked in the kernel, and outlives SIGKILL", e.processID)
+}
+
+// killAll returns nil once none of the processes runs, except for those of another user.
+func (h hookProcesses) killAll(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for {
+	for interval := killPollInterval; ; interval = min(2*interval, hookKillDelay) {
 		processIDs, err := h.listRunning()
 		processIDs = slices.DeleteFunc(processIDs, func(processID int) bool {
 			return errors.Is(syscall.Kill(processID, syscall.SIGKILL), syscall.EPERM) // The next pass finds a survivor.
@@ -65,8 +91,8 @@ func (h *hookProcesses) killAll() error {
 		if len(processIDs) == 0 {
 			return err
 		}
-		if !wakeup.Sleep(ctx, killPollInterval) {
-			return fmt.Errorf("process %d of the hook still runs %s after SIGKILL", processIDs[0], killTimeout)
+		if !wakeup.Sleep(ctx, interval) {
+			return &blockedProcessError{hookID: h.id, processID: processIDs[0]}
 		}
 	}
 }

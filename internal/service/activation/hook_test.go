@@ -13,8 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"rackswarm/test/knownissue"
 )
 
 // newHookInput returns an input whose release path, $2, is a new directory.
@@ -69,12 +67,16 @@ func TestSupervisorKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
 	supervisor, err := startSupervisor(io.Discard)
 	require.NoError(t, err)
 	defer supervisor.close()
-	// The name of the grandchild resembles the fields that follow it in /proc/PID/stat.
-	command := exec.Command("/bin/sh", "-c", `ln -s /bin/sh 'a) S 1 1 *'; `+
-		`setsid env -i flock lock './a) S 1 1 *' -c 'touch started; while test -e started; do sleep 0.1; done' >/dev/null 2>&1 & wait`)
+	command := exec.Command("/bin/sh", "-c", `read -r line; `+
+		`(setsid env -i flock lock sh -c 'touch started; while test -e started; do sleep 0.1; done' >/dev/null 2>&1 &); sleep 600`)
 	command.Dir, command.SysProcAttr = directory, &unix.SysProcAttr{Setpgid: true}
+	gate, err := command.StdinPipe()
+	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	supervisor.attach(command.Process.Pid)
+	processes := hookProcesses{id: directory}
+	require.NoError(t, processes.markProcess(command.Process.Pid))
+	supervisor.attach(command.Process.Pid, processes.computeMarker())
+	require.NoError(t, gate.Close())
 	waitForFile(t, filepath.Join(directory, "started"))
 
 	supervisor.close()
@@ -94,7 +96,17 @@ func TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment(t *testing.T
 	waitForFile(t, filepath.Join(input.releasePath, "orphaned"))
 	cancel()
 	require.Error(t, <-result)
-	knownissue.ExpectFailure(t, "a process that has left its hook's session, environment and ancestry outlives the cancellation", isLocked(t, filepath.Join(input.releasePath, "lock")))
+	require.False(t, isLocked(t, filepath.Join(input.releasePath, "lock")))
+}
+
+func TestCancelledHookSparesTheServerOfAnEarlierRun(t *testing.T) {
+	input := newHookInput(t)
+	server := Hook{Timeout: time.Minute, Command: `cd "$2"; setsid env -i flock lock sh -c 'touch started; while test -e started; do sleep 0.1; done' &`}
+	require.NoError(t, server.load(t.Context(), input))
+	waitForFile(t, filepath.Join(input.releasePath, "started"))
+	input.id += "-next"
+	require.ErrorContains(t, Hook{Timeout: 100 * time.Millisecond, Command: "sleep 600"}.load(t.Context(), input), "timed out")
+	require.True(t, isLocked(t, filepath.Join(input.releasePath, "lock")))
 }
 
 func TestHookMaySignalItsOwnProcessGroup(t *testing.T) {

@@ -10,37 +10,18 @@ import (
 	"time"
 )
 
-// supervisorScript reads a process group from descriptor 3, and kills that group and its descendants
+// supervisorScript reads a process group and the marker of its processes from descriptor 3, and kills both kinds
 // unless a second line follows. It relays stdin to the agent, and discards it once
-// the agent has stopped reading, until the last writer exits.
-//
-// kill_descendants runs first, because the end of the group orphans its children, which the restarted agent
-// could then not identify. It stops the group only after reading /proc, since the kernel sends SIGHUP to a stopped
-// group at the agent's exit. It takes each process ID from the path, since a process chooses the name in its stat file.
+// the agent has stopped reading, until the last writer exits. The restarted agent kills any process that it has missed.
 const supervisorScript = `trap '' TERM
-kill_descendants() {
-	stats=$(LC_ALL=C command -p grep -s '' /proc/[0-9]*/stat /dev/null)
-	kill -s STOP -- "-$1"
-	set -f
-	IFS='
-'
-	found=' ' previous=
-	while [ "$found" != "$previous" ]; do
-		previous=$found
-		for stat in $stats; do
-			fields=${stat##*) ? } stat=${stat#/proc/}
-			process=${stat%%/*} parent=${fields%% *} fields=${fields#* }
-			case $found in
-			*" $process "*) ;;
-			*" $parent "*) found=" $process$found" ;;
-			*) [ "${fields%% *}" != "$1" ] || found=" $process$found" ;;
-			esac
-		done
+kill_processes() {
+	kill -s KILL -- "-$1"
+	for path in $(LC_ALL=C command -p grep -ls "^Max file locks  *$2 " /proc/[0-9]*/limits); do
+		path=${path#/proc/}
+		kill -s KILL "${path%/limits}"
 	done
-	IFS=' '
-	kill -s KILL $found
 }
-{ read -r group && { read -r line || { kill_descendants "$group"; kill -s KILL -- "-$group"; }; }; } <&3 >/dev/null &
+{ read -r group marker && { read -r line || kill_processes "$group" "$marker"; }; } <&3 >/dev/null &
 command -p cat
 command -p cat >/dev/null
 wait`
@@ -85,9 +66,9 @@ func startSupervisor(outputCopy io.Writer) (*supervisor, error) {
 	return s, nil
 }
 
-// attach makes the supervisor kill the process group groupID and its descendants when the agent ends.
-func (s *supervisor) attach(groupID int) {
-	_, _ = fmt.Fprintln(s.control, groupID) // fails only if another program has killed the supervisor
+// attach makes the supervisor kill the process group groupID, and each process with marker, when the agent ends.
+func (s *supervisor) attach(groupID int, marker uint64) {
+	_, _ = fmt.Fprintln(s.control, groupID, marker) // fails only if another program has killed the supervisor
 }
 
 // detach lets the process group outlive the agent. Without it, waitForOutput and close kill the group.
