@@ -76,8 +76,11 @@ func isUncommittedCheckpoint(directory string) (bool, error) {
 	return uncommittedCheckpoint.Match(metadata), err
 }
 
-// hasCommitMarker reports whether the source has orbaxCommitName beside the listed file at metadataPath.
+// hasCommitMarker reports whether the listed file at metadataPath is the metadata of a checkpoint, and the source has orbaxCommitName beside it.
 func (l *Listing) hasCommitMarker(metadataPath string) bool {
+	if path.Base(metadataPath) != orbaxMetadataName {
+		return false
+	}
 	tree, _ := l.tree.(variantTree)
 	markerPath := path.Join(path.Dir(metadataPath), orbaxCommitName)
 	return (tree.sourcePaths[markerPath] == "") == (tree.sourcePaths[metadataPath] == "") &&

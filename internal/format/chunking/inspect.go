@@ -74,7 +74,7 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 			}
 			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
 			inspections[index].holes, inspections[index].truncationError, inspections[index].isImmutable = holes[index], checkError, source.digest != nil
-			inspections[index].hasCommitMarker = path.Base(source.path) == orbaxMetadataName && l.hasCommitMarker(source.path)
+			inspections[index].hasCommitMarker = l.hasCommitMarker(source.path)
 			return err
 		})
 	})
