@@ -1,4 +1,4 @@
-# A revocation by name fails behind a forwarded port
+# A revocation by name failed behind a forwarded port
 
 **Found by.** A model, as an independent tester.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The command counts the tracker's advertised address among the nodes that do not answer, and also dials it to read the name in its certificate.
 
-**Fix.** None; this is **open**. Skipping that dial for a serial in the issuance log did not suffice, and was reverted.
+**Fix.** A tracker's snapshot names its own address in the group, so the command takes both addresses for one tracker.
 
-**Cost and limits.** Forward the tracker's own port number, or pass `--force`.
+**Cost and limits.** A tracker of an earlier version still needs `--force` there.
 
-**Tests.** `TestRevocationByNameWorksAtAnotherAddressOfTheTracker` is an expected failure.
+**Tests.** `TestRevocationByNameWorksAtAnotherAddressOfTheTracker`.

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestRevocationByNameWorksAtAnotherAddressOfTheTracker(t *testing.T) {
@@ -24,9 +22,5 @@ func TestRevocationByNameWorksAtAnotherAddressOfTheTracker(t *testing.T) {
 	require.NoError(t, groupAddress.Close()) // The operator now reaches the tracker only at an address that its group does not list.
 	fleet.MustRun("limit", "--site-link", "1Gbit")
 
-	result := fleet.Run("certificate", "revoke", "retired")
-	if result.ExitCode != 0 {
-		require.Contains(t, result.Stderr, "--force")
-	}
-	knownissue.ExpectFailure(t, "the revocation takes the tracker's address in the group for a silent tracker", result.ExitCode != 0)
+	fleet.MustRun("certificate", "revoke", "retired")
 }

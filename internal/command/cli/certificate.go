@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
 )
 
 // maxLifetimeDays keeps a certificate within the lifetime of a new authority.
@@ -154,6 +155,8 @@ func (c *certificateRenewCommand) Run(ctx context.Context, environment *environm
 				return fmt.Errorf("renew %s: %w; pass --readmit to give its holder access again", directory, credentials.ErrRevoked)
 			}
 			subject = subject.WithUnrevokedName(revokedSerials)
+		} else if time.Now().After(subject.ExpiresAt) && credentials.MayLackRevocations(record.MergeNames(revokedSerials)) && !c.Readmit {
+			return fmt.Errorf("renew %s: it has expired, and the full revocation list no longer shows whether it was revoked; pass --readmit if it was not", directory)
 		}
 		if err := c.checkSigningKey(ctx, environment, authority, c.Credentials, subject); err != nil {
 			return fmt.Errorf("renew %s: %w", directory, err)

@@ -104,7 +104,9 @@ func (o *Operator) checkTrackerNames(ctx context.Context, trackers []fleetstatus
 func (o *Operator) listGroupTrackers(ctx context.Context, fleet *fleetstatus.Fleet) []fleetstatus.Tracker {
 	trackers := slices.Clone(fleet.Trackers)
 	for _, member := range fleet.Group.Members {
-		if !slices.ContainsFunc(trackers, func(tracker fleetstatus.Tracker) bool { return tracker.Address == member.Address }) {
+		if !slices.ContainsFunc(trackers, func(tracker fleetstatus.Tracker) bool {
+			return tracker.Address == member.Address || tracker.MemberAddress == member.Address
+		}) {
 			trackers = append(trackers, fleetstatus.Tracker{Address: member.Address})
 		}
 	}

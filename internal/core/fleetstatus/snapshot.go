@@ -124,7 +124,7 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 		Group:      decodeGroup(encoded.GetGroup()),
 		Trackers: []Tracker{{
 			Problem: encoded.GetGroup().GetProblem(), Warnings: decodeWarnings(encoded.GetWarnings()),
-			Address: trackerAddress, DashboardURL: encoded.GetDashboardUrl(),
+			Address: trackerAddress, MemberAddress: encoded.GetMemberAddress(), DashboardURL: encoded.GetDashboardUrl(),
 			CertificateSerial: encoded.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(encoded.GetCertificateExpiryUnixSeconds()),
 		}},
 	}

@@ -46,6 +46,7 @@ type Fleet struct {
 type Tracker struct {
 	Problem              string    `json:"problem"`       // why it cannot commit a record; empty if it can
 	Address              string    `json:"address"`       // as dialed by the client
+	MemberAddress        string    `json:"-"`             // as its group lists it; empty if that is not known
 	DashboardURL         string    `json:"dashboard_url"` // on the tracker's host; empty if disabled
 	CertificateSerial    string    `json:"certificate_serial"`
 	CertificateExpiresAt time.Time `json:"certificate_expires_at"`

@@ -250,6 +250,7 @@ func (a *Authority) ListRevokedSerials() ([]string, error) {
 }
 
 // ExtendRevocationList returns a list in DER of serials and ListRevokedSerials, or nil if it would be empty. It stores nothing.
+// Beyond MaxRevokedCount, it omits redundant entries.
 func (a *Authority) ExtendRevocationList(serials []string) ([]byte, error) {
 	recorded, err := a.ListRevokedSerials()
 	if err != nil {
@@ -258,22 +259,27 @@ func (a *Authority) ExtendRevocationList(serials []string) ([]byte, error) {
 	now := time.Now()
 	template := &x509.RevocationList{Number: big.NewInt(now.UnixNano()), ThisUpdate: now, NextUpdate: a.certificate.NotAfter}
 	isListed := map[string]bool{}
+	var ordered []*big.Int
 	for _, text := range slices.Concat(recorded, serials) {
 		serial, err := parseSerial(text)
 		if err != nil {
 			return nil, err
 		}
 		if key := formatSerial(serial); !isListed[key] {
-			isListed[key] = true
-			template.RevokedCertificateEntries = append(template.RevokedCertificateEntries,
-				x509.RevocationListEntry{SerialNumber: serial, RevocationTime: now})
+			ordered, isListed[key] = append(ordered, serial), true
 		}
 	}
-	if len(isListed) == 0 {
-		return nil, nil
+	if err := a.omitRedundantSerials(isListed, now); err != nil || len(isListed) == 0 {
+		return nil, err
 	}
 	if len(isListed) > MaxRevokedCount {
-		return nil, fmt.Errorf("revocation list of %d entries exceeds the limit of %d", len(isListed), MaxRevokedCount)
+		return nil, fmt.Errorf("revocation list of %d entries exceeds the limit of %d, without the expired certificates of %s and those of revoked names",
+			len(isListed), MaxRevokedCount, IssuanceLogFile)
+	}
+	for _, serial := range ordered {
+		if isListed[formatSerial(serial)] {
+			template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: serial, RevocationTime: now})
+		}
 	}
 	encoded, err := x509.CreateRevocationList(rand.Reader, template, a.certificate, a.privateKey)
 	if err != nil {

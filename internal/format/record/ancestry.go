@@ -1,6 +1,10 @@
 package record
 
-import "slices"
+import (
+	"slices"
+
+	"rackswarm/internal/format/credentials"
+)
 
 // HasGroup reports whether r, which may be nil, names a tracker group.
 func (r *Record) HasGroup() bool { return r != nil && r.State.Trackers.ID != 0 }
@@ -92,7 +96,7 @@ func (r *Record) retainsStateOf(other *Record) bool {
 }
 
 func (r *Record) hasRevocationsOf(other *Record) bool {
-	return len(MergeNames(r.RevokedSerials, other.RevokedSerials)) == len(r.RevokedSerials)
+	return credentials.MayLackRevocations(r.RevokedSerials) || len(MergeNames(r.RevokedSerials, other.RevokedSerials)) == len(r.RevokedSerials)
 }
 
 // retainsSettingsOf reports whether r has the settings of other, or a record above other has changed them.

@@ -44,6 +44,8 @@ type Snapshot struct {
 	CertificateExpiryUnixSeconds int64        `protobuf:"varint,11,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
 	Topology                     *Topology    `protobuf:"bytes,13,opt,name=topology,proto3" json:"topology,omitempty"`
 	Group                        *GroupStatus `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	// The tracker's own address among group.members, or empty.
+	MemberAddress string `protobuf:"bytes,27,opt,name=member_address,json=memberAddress,proto3" json:"member_address,omitempty"`
 	// The faults of the tracker itself.
 	Warnings []*Warning `protobuf:"bytes,22,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The publications of the record whose leases have lapsed, by the tracker's clock.
@@ -173,6 +175,13 @@ func (x *Snapshot) GetGroup() *GroupStatus {
 		return x.Group
 	}
 	return nil
+}
+
+func (x *Snapshot) GetMemberAddress() string {
+	if x != nil {
+		return x.MemberAddress
+	}
+	return ""
 }
 
 func (x *Snapshot) GetWarnings() []*Warning {
@@ -430,7 +439,7 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\x1a'internal/format/trackerpb/tracker.proto\"\x8f\a\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\x1a'internal/format/trackerpb/tracker.proto\"\xb6\a\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +
@@ -445,7 +454,8 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	" \x01(\tR\x11certificateSerial\x12E\n" +
 	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12:\n" +
 	"\btopology\x18\r \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x127\n" +
-	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\x129\n" +
+	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\x12%\n" +
+	"\x0emember_address\x18\x1b \x01(\tR\rmemberAddress\x129\n" +
 	"\bwarnings\x18\x16 \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12N\n" +
 	"\x13lapsed_publications\x18\x17 \x03(\v2\x1d.rackswarm.record.v1.PositionR\x12lapsedPublications\x12F\n" +
 	"\n" +

@@ -45,6 +45,11 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 		Topology:           t.topology,
 		Warnings:           fleetstatus.EncodeWarnings(warnings),
 	}
+	for _, member := range t.group.GetView().Members {
+		if member.IsSelf {
+			snapshot.MemberAddress = member.Address
+		}
+	}
 	for _, position := range t.ledger.ListLapsedPublications() {
 		snapshot.LapsedPublications = append(snapshot.LapsedPublications, record.EncodePosition(position))
 	}
