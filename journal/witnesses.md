@@ -28,7 +28,7 @@ A record names up to 32 origins and 32 ordinary servers as voters, and up to fiv
 | A witness, unless all have exited | Every witness, if one is continuous |
 
 A confirmation needs all four conditions on the left. A resumption needs one on the right, which intersects the condition beside it; or else an answer from every voter and, if one has lost its disk, from every other ordinary node.
-A process is continuous once it has caught up. One that has exited is not continuous again before it has the record. An exit is an announced departure, or a closed connection and a refused dial.
+A process is continuous once a group that accepts commands has confirmed it. One that has exited is not continuous again before it has the record. An exit is an announced departure, or a closed connection and a refused dial.
 A process that leaves an accepted connection unread for 3 s counts too, since it detects such a suspension itself, and stops being continuous.
 A firewall or a proxy can [feign both](bugs/firewall-feigned-exits-and-lost-a-command.md), so emptied trackers use only the first two rows.
 
@@ -38,8 +38,8 @@ New voters take over as in a joint consensus. Nothing is confirmed, and the vote
 The command then [drops the previous voters](bugs/restarted-tracker-awaited-previous-voters.md) in a second record.
 A tracker proposes no change that the reachable voters could not confirm, since that would freeze a set that may never return. `remove-node` and `trackers recover` drop voters on the operator's word.
 
-`TestResumptionFindsEveryConfirmedRecord` checks all 126 fleets of five origins, servers, witnesses and nodes that have joined. Each node has stored the record, has exited or runs without it, and later is absent, emptied, restarted or continuous.
-It covers emptied trackers, for which every exit may be false, trackers on a snapshot and restarted servers. It takes 2 s, since it enumerates both sides separately and compares bit sets.
+`TestResumptionFindsEveryConfirmedRecord` checks all 252 fleets of five origins, servers, witnesses, ephemeral servers and servers that have joined. Each node has stored the record, has exited or runs without it, and later is absent, emptied, restarted or continuous.
+It covers emptied trackers, for which every exit may be false, trackers on a snapshot and restarted servers. It takes seconds, since it enumerates both sides separately and compares bit sets.
 
 ## What is traded
 
@@ -51,25 +51,31 @@ It covers emptied trackers, for which every exit may be false, trackers on a sna
 | Most trackers restart while an origin and a server are both down, and one of them is a witness | Resumed | They wait |
 | Most trackers restart after most servers have shut down cleanly, without a command since | Resumed | They wait |
 | A server restarts without a tracker and an origin, and another server is down or emptied, or none has kept running | Activated | It downloads, and waits |
+| Most trackers and every server reboot while an origin is down | Resumed | Rollouts continue, and commands wait |
 | Every origin and every witness is stopped, and half of the servers run | Exit code 0 | `unknown` |
 
 ## What no system can do
 
 Each limit is a pair of executions in which the running processes have equal disks and receive equal messages, so that they must act alike.
 
-**A snapshot of a tracker, after an origin alone has confirmed a command.** Every server is stopped at record 1. In the first execution the origin is lost, and the tracker and the servers start: they must resume.
-In the second, the tracker's disk is copied, the origin confirms record 2, as it must while the servers are down, and is lost; and the copy starts.
-So trackers that have detected no loss also resume from every server (`TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed`). A fleet of only ephemeral servers confirms every command that way.
+**Servers beside a snapshot of a tracker.** Every server is stopped at record 1. In the first execution the origin is lost, and the tracker's host and the servers boot: the servers must finish their rollout.
+In the second, the tracker's disk is copied, the origin confirms record 2 alone and is lost, and the copy boots.
+So the servers follow record 1 in both (`TestServersBesideASnapshotOfATrackerAwaitARecordThatAnOriginAloneHasConfirmed`). The tracker [accepts no command](bugs/snapshot-lost-a-command-of-an-origin-alone.md) in either, so record 2 takes effect when the origin returns.
+Only refusing every command while all servers are stopped, or are ephemeral, would separate the two.
 
 **A restarted server behind a rejecting firewall.** In the first execution the trackers and the origin are killed, and one server restarts: it must finish the rollout with the others.
 In the second, a firewall resets every connection between the servers and the rest. The tracker sees what it sees if all servers are killed, and the origin confirms a rollback. The servers see the first execution.
-So the restarted one activates the withdrawn release, as the running ones do (`TestRestartedServerFindsARecordBehindARejectingFirewall`). Either a command while every server is killed, or that catch-up, would have to go.
+So the restarted one activates the withdrawn release, as the running ones do (`TestRestartedServerFindsARecordBehindARejectingFirewall`). A tracker that boots from a snapshot among those servers accepts commands too.
+Either a command while every server is killed, or a catch-up from the servers alone, would have to go. Without the latter, 17 of 18 servers in `faults/origin-lost` activated nothing, although one had the whole release.
 
 **Two working groups.** An origin with one server, and half of the servers without it, must each be able to confirm. So the nodes cannot arbitrate between two groups, and only resumption keeps a second from forming.
 A replaced sole tracker that is left running still believes that it leads. A node that returns to it says that another process has answered meanwhile, and it then resumes as after a restart.
 Nodes keep that in memory only, so it can confirm commands again if an origin and a server restart while its name moves back.
 
 **The record of an `unknown` command.** One server stores it and goes down, and the tracker loses its disk. The others cannot tell that from a dead server without the record, which a large fleet always has. So they resume, and the fleet reports [two histories](bugs/lost-unknown-command-forks-the-fleet.md) when the server returns.
+
+**Emptied trackers without an origin and one server.** In the first execution those two have confirmed a command while the other servers were cut off, as they must be able to. In the second they have only died.
+The trackers and the other servers are alike in both, so they wait for one of the two, or for the operator's word (`TestEmptiedTrackerResumesWithoutAnOriginAndOneServer`). The alternative loses a confirmed command.
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@
 
 **Cause.** That program does not know the fields.
 
-**Fix.** The tracker requires a quorum of the last named voters for such a record and its descendants without voters. [The next record with voters](new-nodes-alone-confirm-after-dropped-voters.md) is not covered.
+**Fix.** The tracker requires a quorum of the last named voters for such a record and its descendants without voters. [The next record with voters](new-nodes-alone-confirm-after-dropped-voters.md) names them as its previous ones.
 
 **Cost and limits.** It finds them only among the records that it has. Resumption counts every known node until a current operator's command.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Emptied trackers await every origin again, and use no [rule](../witnesses.md#rule) that depends on an exit. No better probe exists: a killed proxy looks exactly like a killed node.
 
-**Cost and limits.** Emptied trackers with a dead origin need `trackers recover`. A restarted server, or a tracker on a block snapshot, [still relies on exits](../witnesses.md#what-no-system-can-do).
+**Cost and limits.** Emptied trackers with a dead origin need `trackers recover`. A restarted server, or a tracker on a block snapshot among running servers, [still relies on exits](../witnesses.md#what-no-system-can-do).
 
 **Tests.** `TestResumptionFindsEveryConfirmedRecord`, `TestQuorumAtEachThreshold`, `TestOnlyIntactDisksResumeWhileTheOriginIsDown`, `TestReplacedTrackerNamesADeadOriginAndWaitsForARecovery`.

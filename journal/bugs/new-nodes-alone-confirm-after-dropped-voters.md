@@ -4,8 +4,10 @@
 
 **How it showed.** An operator of the earlier version dropped the voters. The origin and the server were killed, new ones joined, and a current operator's `pause` exited with 0. The tracker lost its disk while the new nodes were cut off, the first two restarted, and the pause was lost.
 
-**Cause.** `restoreDroppedVoters` applies only to a record without voters. The next record has some, and `ReplaceVoters` takes every known node, new ones too, for its previous voters.
+**Cause.** The dropped voters had to store only the first record without voters. The next record with voters took every known node, new ones too, for its previous voters.
 
-**Fix.** Open: no fix was tried yet.
+**Fix.** The dropped voters confirm every record without voters, also after an earlier operator's `remove-node`. The tracker passes them to the operator, whose record names them as its previous voters.
 
-**Test.** `TestDroppedVotersAlsoConfirmTheNextCommandOfACurrentOperator`, an expected failure. It shows the confirmation, not the loss.
+**Cost.** While they are down, commands are `unknown` until they return or are removed, as with named voters.
+
+**Test.** `TestDroppedVotersAlsoConfirmTheNextCommandOfACurrentOperator`.

@@ -66,3 +66,19 @@ func TestReplacedKeyCannotChangeASiteThatMissedTheRotation(t *testing.T) {
 	f.publish(0, "v3", earlier...).RequireSuccess(t)
 	f.waitUntilActive("v3", f.agents[2])
 }
+
+func TestRotationNamesTheNodesThatHaveJoinedAsVoters(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 1})
+	for range 2 {
+		f.addPeer(&f.agents, "agent", 0, "--rack", "r1")
+	}
+	startNodes(f.agents[1:]...)
+	f.waitUntilRegistered()
+	f.runCommand(0, "rotate-key").RequireSuccess(t)
+	killNodes(f.trackers[0])
+	startNodes(f.trackers[0])
+	f.waitForMembers(f.trackers...)
+	killNodes(f.origins[0], f.agents[0])
+	f.runCommand(0, "pause").RequireSuccess(t)
+}

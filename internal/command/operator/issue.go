@@ -82,7 +82,7 @@ func (o *Operator) clearPreviousVoters(ctx context.Context, confirmed *record.Re
 			return nil, errVotersReplaced
 		}
 		child, err := o.signChange(ctx, head.Newest, func(next *record.State) error {
-			next.PreviousVoters, next.VotersPosition = record.Voters{}, next.Position
+			dropPreviousVoters(next)
 			return keepState(next)
 		})
 		return &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}, err
@@ -90,6 +90,10 @@ func (o *Operator) clearPreviousVoters(ctx context.Context, confirmed *record.Re
 	if err != nil && !errors.Is(err, errVotersReplaced) {
 		o.progress.warnf("the command is confirmed, but a restarted tracker may await the previous voters until an operator's next command: %v", err)
 	}
+}
+
+func dropPreviousVoters(next *record.State) {
+	next.PreviousVoters, next.VotersPosition = record.Voters{}, next.Position
 }
 
 // submission is a signed record with the call that commits it.
@@ -276,6 +280,7 @@ func (o *Operator) applyProposals(head *trackerclient.Head, change stateChange) 
 			return err
 		}
 		if head.CanReplaceVoters && !(&record.Record{State: *next}).IsProvisional() {
+			witness.RestoreVoters(next, head.DroppedVoters)
 			witness.ReplaceVoters(next, head.Voters)
 		}
 		next.IsRecoveryAccepted = next.IsRecoveryAccepted || head.IsRecoveryAccepted

@@ -61,6 +61,7 @@ func (o *Operator) commitRemoval(ctx context.Context, batch, names []string) err
 	committed, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
 		child, err := o.signChange(ctx, head.Newest, func(next *record.State) error {
 			next.Action, next.RemovedNames = record.ActionRemoveNode, batch
+			witness.RestoreVoters(next, head.DroppedVoters)
 			if next.Voters = next.Voters.OmitNames(names); next.Voters.IsEmpty() || head.CanReplaceVoters {
 				witness.ReplaceVoters(next, head.Voters.OmitNames(names))
 			}

@@ -89,6 +89,10 @@ func (r *Replica) bootstrapCluster(participants []bootstrapMember) {
 	}
 	r.joinCluster(r.generateID(), storage)
 	r.cluster.awaitedIDs = awaitedIDs
+	if r.offer != nil || hasOwnDisks(participants, len(voterIDs)) {
+		r.cluster.originError = nil
+	}
+	r.updateOriginError(findLastDeparture(participants))
 	_ = r.cluster.node.Campaign() // fails only for a message that is not local
 	r.runCluster()
 }
@@ -199,7 +203,7 @@ func hasProcess(participants []bootstrapMember, status *consensuspb.Status) bool
 // answered, intersect the holders of every successful command. No disk counts by
 // itself, since a process cannot tell its own from a snapshot of the block device.
 func (r *Replica) checkQuorumIntersection(participants []bootstrapMember, memberCount int) error {
-	currentCount, intactCount, since := 0, 0, time.Time{}
+	currentCount, intactCount := 0, 0
 	for _, member := range participants {
 		if member.status.GetIsCurrent() {
 			currentCount++
@@ -207,19 +211,23 @@ func (r *Replica) checkQuorumIntersection(participants []bootstrapMember, member
 		if member.status.GetIsCurrent() || !member.status.GetHasLostDisk() {
 			intactCount++
 		}
-		if member.voterSeenAt.After(since) {
-			since = member.voterSeenAt
-		}
 	}
-	intersectingCount := memberCount - memberCount/2 // includes one member of every majority
+	intersectingCount := countIntersecting(memberCount)
 	if currentCount >= intersectingCount && !mayHaveLostMemberChange(participants) {
 		return nil
 	}
-	// A command is confirmed by a majority of a cluster after the nodes have stored
-	// its record. One of that majority has left the cluster, before since, to be a participant.
-	err := r.config.CheckWitnesses(Resumption{Since: since, PeerNodeCount: r.GetPeerNodeCount(), HasIntactDisks: intactCount >= intersectingCount})
+	err := r.config.CheckWitnesses(Resumption{Since: findLastDeparture(participants), PeerNodeCount: r.GetPeerNodeCount(), HasIntactDisks: intactCount >= intersectingCount})
 	if err != nil {
 		return fmt.Errorf("the trackers have restarted, and cannot confirm that their newest record is the fleet's: %w", err)
 	}
 	return nil
+}
+
+// countIntersecting returns the least number of members that include one of every majority.
+func countIntersecting(memberCount int) int { return memberCount - memberCount/2 }
+
+// findLastDeparture returns a time after which the nodes have every confirmed record. A majority of a cluster confirms a
+// command after the nodes have stored its record, and one of that majority has left the cluster to be a participant.
+func findLastDeparture(participants []bootstrapMember) time.Time {
+	return slices.MaxFunc(participants, func(a, b bootstrapMember) int { return a.voterSeenAt.Compare(b.voterSeenAt) }).voterSeenAt
 }

@@ -32,6 +32,10 @@ type cluster struct {
 	node *raft.RawNode
 	log  *log
 
+	// originError is why the cluster may lack a record that an origin alone has confirmed, or nil.
+	originError error
+
+	joinedAt     time.Time
 	leaderSeenAt time.Time
 	replacedAt   time.Time // of the last attempt to replace a voter
 	// logCurrentAt is the last time at which the ledger held no record that log.head lacks.
@@ -72,7 +76,7 @@ func (r *Replica) joinCluster(id uint64, storage *log) {
 	if err != nil {
 		panic(err) // the configuration is constant
 	}
-	r.cluster = &cluster{id: id, node: node, log: storage, leaderSeenAt: r.now, logCurrentAt: r.now}
+	r.cluster = &cluster{id: id, node: node, log: storage, originError: errElecting, joinedAt: r.now, leaderSeenAt: r.now, logCurrentAt: r.now}
 	r.bootstrapAt, r.controller = time.Time{}, controllerReplica{state: r.controller.state}
 	r.config.Logger.Debug("joined a cluster", "cluster_id", id, "voter_id", r.voterID)
 }

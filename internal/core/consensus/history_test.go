@@ -256,6 +256,7 @@ func (h *history) stopServersFor(downtime time.Duration) {
 
 func (h *history) restartTracker(tracker *simulatedTracker, downtime time.Duration) {
 	tracker.isDown = true
+	tracker.isMountCurrent = tracker.isMountCurrent && tracker.startCount%2 == 0 // Every other restart is a reboot.
 	h.schedule(downtime/time.Duration(1+h.random.IntN(20)), func() {
 		if tracker.isDown {
 			h.startTracker(tracker)

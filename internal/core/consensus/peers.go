@@ -85,6 +85,7 @@ func (r *Replica) getStatus() *consensuspb.Status {
 		Addresses:     r.ListAddresses(),
 		IsRecovery:    r.isRecovering(),
 
+		MayHaveOldDisk:    r.mayHaveOldDisk,
 		PreviousAddresses: r.memberChange.previousAddresses,
 	}
 	if r.cluster != nil {
@@ -187,6 +188,9 @@ func (r *Replica) HandleMessage(now time.Time, message *consensuspb.Message) {
 	if r.cluster == nil || r.cluster.id != message.GetClusterId() {
 		return
 	}
+	if !message.GetAwaitsOrigins() {
+		r.cluster.originError = nil
+	}
 	if entries := step.GetEntries(); step.GetType() == raftpb.MsgProp && len(entries) == 1 && !isControllerEntry(entries[0]) &&
 		r.isProposalRedundant(r.decodeProposal(entries[0])) {
 		return
@@ -205,7 +209,7 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 	}
 	for _, address := range r.ListAddresses() {
 		if known := r.peers[address]; known != nil && known.voterID == message.GetTo() {
-			r.config.SendMessage(address, &consensuspb.Message{Token: r.config.Token, ClusterId: r.cluster.id, RaftMessage: encoded})
+			r.config.SendMessage(address, &consensuspb.Message{Token: r.config.Token, ClusterId: r.cluster.id, RaftMessage: encoded, AwaitsOrigins: r.cluster.originError != nil})
 			break
 		}
 	}

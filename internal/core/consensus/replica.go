@@ -70,6 +70,8 @@ type Config struct {
 	HasCopies func(position record.Position) bool
 	// HasLostDisk returns that field of consensuspb.Status.
 	HasLostDisk func() bool
+	// MayHaveOldDisk is the first value of that field of consensuspb.Status.
+	MayHaveOldDisk bool
 	// SendMessage must not block, and may drop the message.
 	SendMessage func(address string, message *consensuspb.Message)
 	// Token is a secret of this process.
@@ -89,7 +91,8 @@ type Replica struct {
 	cluster        *cluster // nil while this is in none
 	// isCurrent is set once the process has caught up with a leader. It then knows
 	// every record that any process at its address has accepted.
-	isCurrent bool
+	isCurrent      bool
+	mayHaveOldDisk bool // as in consensuspb.Status
 	// earlierClusterIDs are those of the last working clusters that the process has left. It is immutable.
 	earlierClusterIDs []uint64
 	// firstRecord is the last record without a parent that was proposed while the ledger was empty.
@@ -117,7 +120,7 @@ type Replica struct {
 func NewReplica(config Config, now time.Time) *Replica {
 	digest := sha256.Sum256(config.Token)
 	replica := &Replica{
-		config: config, tokenDigest: digest[:], now: now, voterCreatedAt: now,
+		config: config, tokenDigest: digest[:], now: now, voterCreatedAt: now, mayHaveOldDisk: config.MayHaveOldDisk,
 		writes: writeQueue{acceptorState: config.AcceptorState, storedAcceptorState: config.AcceptorState, finishedAt: now},
 		peers:  map[string]*peer{}, ownAddresses: map[string]bool{}, controller: controllerReplica{state: config.ControllerState},
 	}
@@ -134,6 +137,7 @@ func (r *Replica) Tick(now time.Time) {
 	r.now = now
 	if r.cluster != nil {
 		r.cluster.node.Tick()
+		r.updateOriginError(r.cluster.joinedAt)
 	}
 	if r.memberChange.previousAddresses != nil && r.CheckWritable() == nil && r.config.HasCopies(r.memberChange.position) {
 		r.memberChange = memberChange{}
@@ -144,7 +148,9 @@ func (r *Replica) Tick(now time.Time) {
 // advance does whatever the last input has made possible.
 func (r *Replica) advance() {
 	// A process that was running before its group was formed has lost nothing, even if it has yet to join.
-	r.isCurrent = r.isCurrent || r.firstRecord != nil && r.GetNewest().Includes(r.firstRecord)
+	if r.firstRecord != nil && r.GetNewest().Includes(r.firstRecord) {
+		r.isCurrent, r.mayHaveOldDisk = true, false
+	}
 	if r.offer != nil && (r.now.Sub(r.offeredAt) > offerTimeout || !r.CanCommit(r.offer)) {
 		r.offer = nil
 	}
@@ -155,6 +161,7 @@ func (r *Replica) advance() {
 	if r.trackMembers(); r.cluster == nil {
 		r.tryBootstrap()
 	}
+	r.mayHaveOldDisk = r.mayHaveOldDisk && (!r.IsDiskCurrent() || r.CheckAcceptsRecords() != nil)
 	r.updateLeaderSince()
 }
 
@@ -183,7 +190,7 @@ func (r *Replica) Propose(now time.Time, proposed *record.Record) {
 	case !r.CanCommit(proposed):
 	case proposed.State.Trackers.ID != r.GetNewest().GetState().Trackers.ID:
 		r.acceptOffer(proposed)
-	case r.cluster != nil && !r.isProposalRedundant(proposed):
+	case r.cluster != nil && r.cluster.originError == nil && !r.isProposalRedundant(proposed):
 		_ = r.cluster.node.Propose(proposed.EncodePatch(r.GetNewest())) // dropped while there is no leader
 	}
 	r.advance()

@@ -50,7 +50,7 @@ func getRole(status *consensuspb.Status) Role {
 	}
 }
 
-// CheckWritable returns why a proposal at this member cannot be committed now, or nil.
+// CheckWritable returns why this member has no working cluster now, or nil.
 func (r *Replica) CheckWritable() error {
 	switch {
 	case r.cluster == nil:

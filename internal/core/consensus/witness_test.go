@@ -63,7 +63,7 @@ func (w *world) confirmServer(server *simulatedServer, tracker *simulatedTracker
 	w.sendPacket(&server.host, &tracker.host, func() {
 		readID, startCount := tracker.replica.StartRead(w.readClock(tracker)), server.startCount
 		w.scheduleOn(&tracker.host, reportInterval, func() {
-			if newest := tracker.ledger.GetNewest(); tracker.replica.IsReadFinished(readID) {
+			if newest := tracker.ledger.GetNewest(); tracker.replica.IsReadFinished(readID) && tracker.replica.CheckAcceptsRecords() == nil {
 				w.sendPacket(&tracker.host, &server.host, func() {
 					server.isContinuous = server.isContinuous || server.startCount == startCount && server.ledger.GetNewest().Includes(newest)
 				})
@@ -80,7 +80,11 @@ func (w *world) checkWitnesses(tracker *simulatedTracker, resumption Resumption)
 	poll := w.buildPoll(newest, func(server *simulatedServer) bool {
 		return tracker.reports[server].madeAt > since && newest.Includes(tracker.reports[server].newest)
 	})
-	if err := poll.CheckResumption(resumption.HasIntactDisks); err != nil {
+	err := poll.CheckResumption(resumption.HasIntactDisks)
+	if resumption.NeedsOriginRecords {
+		err = poll.CheckOriginRecords()
+	}
+	if err != nil {
 		return fmt.Errorf("too few servers have answered: %w", err)
 	}
 	return nil
@@ -136,6 +140,30 @@ func TestOnlyIntactDisksResumeWhileTheOriginIsDown(t *testing.T) {
 		}
 		require.Equal(t, expected, w.commitRecord(w.signNext(), time.Minute, w.trackers...), "%d empty disks", emptiedCount)
 		w.startServer(w.servers[0])
+		w.requireWritable(w.trackers...)
+	}
+}
+
+func TestRemountedDisksAcceptNoRecordUntilTheOriginAnswers(t *testing.T) {
+	for remountedCount, expected := range []bool{true, true, false, false} {
+		w := newGroupWorld(t, 1, 3)
+		origin, newest := w.servers[0], w.getNewestCommitted()
+		origin.isDown = true
+		for _, server := range w.servers[1:] {
+			w.startServer(server)
+		}
+		for range 2 { // A second restart confirms no disk.
+			for index, tracker := range w.trackers {
+				tracker.isMountCurrent = tracker.isMountCurrent && index >= remountedCount
+				w.startTracker(tracker)
+			}
+			w.runFor(10 * time.Second)
+		}
+		for _, tracker := range w.trackers {
+			require.NoError(t, tracker.replica.CheckWritable(), "the rollout controller runs")
+		}
+		require.Equal(t, expected, w.commitRecord(w.signRecord(newest, record.ActionConfirm, listAddresses(w.trackers)), 10*time.Second, w.trackers...), "%d remounted disks", remountedCount)
+		w.startServer(origin)
 		w.requireWritable(w.trackers...)
 	}
 }

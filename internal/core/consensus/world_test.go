@@ -179,8 +179,9 @@ func (l *memoryLedger) Accept(envelope []byte) (bool, error) {
 }
 
 type disk struct {
-	ledger        memoryLedger
-	acceptorState *consensuspb.AcceptorState
+	isMountCurrent bool // unset after a reboot, and in a snapshot
+	ledger         memoryLedger
+	acceptorState  *consensuspb.AcceptorState
 	// isLost is set from a loss or a detectable restore until the disk has caught up.
 	isLost bool
 }
@@ -327,8 +328,9 @@ func (w *world) startTracker(tracker *simulatedTracker) {
 		HasCopies: func(position record.Position) bool {
 			return w.countCopies(tracker, tracker.ledger.GetNewest().GetState(), func(server *simulatedServer) bool { return w.hasStoredFrom(tracker, server, position) }).CheckDurable() == nil
 		},
-		HasLostDisk: func() bool { return tracker.isLost },
-		ProbeDisk:   func() {},
+		HasLostDisk:    func() bool { return tracker.isLost },
+		MayHaveOldDisk: tracker.isLost || !tracker.isMountCurrent,
+		ProbeDisk:      func() {},
 		SendMessage: func(address string, message *consensuspb.Message) {
 			if receiver := w.findTracker(address); tracker != w.blockedDialer {
 				w.sendPacket(&tracker.host, &receiver.host, func() { receiver.replica.HandleMessage(w.readClock(receiver), message) })
@@ -341,6 +343,7 @@ func (w *world) startTracker(tracker *simulatedTracker) {
 
 	tracker.afterEvent = func() {
 		tracker.isLost = tracker.isLost && !tracker.replica.IsDiskCurrent()
+		tracker.isMountCurrent = tracker.isMountCurrent || !tracker.replica.MayHaveOldDisk()
 		w.startWrite(tracker)
 	}
 	w.repeatOn(&tracker.host, TickInterval-5*time.Millisecond+w.drawDuration(10*time.Millisecond), func() { tracker.replica.Tick(w.readClock(tracker)) })
@@ -484,10 +487,10 @@ func (w *world) formGroup(members ...*simulatedTracker) {
 func (w *world) requireWritable(trackers ...*simulatedTracker) {
 	w.t.Helper()
 	w.runUntil(15*time.Second, func() bool {
-		return !slices.ContainsFunc(trackers, func(tracker *simulatedTracker) bool { return tracker.replica.CheckWritable() != nil })
+		return !slices.ContainsFunc(trackers, func(tracker *simulatedTracker) bool { return tracker.replica.CheckAcceptsRecords() != nil })
 	})
 	for _, tracker := range trackers {
-		require.NoError(w.t, tracker.replica.CheckWritable(), "%s at %s", tracker.address, w.now)
+		require.NoError(w.t, tracker.replica.CheckAcceptsRecords(), "%s at %s", tracker.address, w.now)
 	}
 }
 

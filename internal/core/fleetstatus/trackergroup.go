@@ -1,6 +1,7 @@
 package fleetstatus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ type TrackerGroup struct {
 	Members []GroupMember `json:"members"`
 	// Problem is why commands fail, or empty.
 	Problem string `json:"problem"`
+
+	commandProblem string // as in trackerpb.GroupStatus
 }
 
 // GroupMember is one member, as the tracker that supplied the TrackerGroup sees it.
@@ -30,7 +33,7 @@ type Witness struct {
 }
 
 func decodeGroup(encoded *trackerpb.GroupStatus) TrackerGroup {
-	group := TrackerGroup{Members: []GroupMember{}, Problem: encoded.GetProblem()}
+	group := TrackerGroup{Members: []GroupMember{}, Problem: encoded.GetProblem(), commandProblem: encoded.GetCommandProblem()}
 	for _, member := range encoded.GetMembers() {
 		group.Members = append(group.Members, GroupMember{Address: member.GetAddress(), Role: member.GetRole()})
 	}
@@ -62,9 +65,10 @@ func (s *Snapshot) ListWitnesses() []Witness {
 	return witnesses
 }
 
-// DescribeGroup returns Group, with a Problem also while no node is present to store the record of a command.
+// DescribeGroup returns Group, with a Problem also while it has a leader, but can confirm no command.
 func (s *Snapshot) DescribeGroup() TrackerGroup {
 	group := s.Group
+	group.Problem = cmp.Or(group.Problem, group.commandProblem)
 	if len(s.Nodes) > 0 && len(slices.DeleteFunc(listPointers(s.Nodes), s.IsAbsent)) == 0 && group.Problem == "" {
 		group.Problem = "no server or origin can store a record, so its outcome is unknown; start one"
 	}

@@ -63,6 +63,12 @@ func parseSealLog(encoded []byte, currentMount mountID) []seal {
 	return seals
 }
 
+// IdentifyMount returns a value that differs after each reboot, and after each new mount of the file system of directory.
+func IdentifyMount(directory string) []byte {
+	id := readMountID(directory)
+	return id[:]
+}
+
 // readMountID returns a random value if it cannot identify the mount of directory.
 func readMountID(directory string) mountID {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")

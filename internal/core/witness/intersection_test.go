@@ -14,7 +14,7 @@ import (
 )
 
 // A layout consists of origins (o), servers (s), origins (O) and servers (S) that are witnesses, and servers
-// that the record does not name (e), which have joined since, or are ephemeral if it names none. A nodeSet has one bit for each.
+// that the record does not name, since they have joined later (j) or are ephemeral (e). A nodeSet has one bit for each.
 type (
 	layout  string
 	nodeSet uint
@@ -56,7 +56,7 @@ func assumeFalseExits(confirmations []confirmation) (misjudged []confirmation) {
 
 // listConfirmations tries a child of the record that keeps its voters, and one that names the nodes which have joined.
 func (l layout) listConfirmations() (confirmations []confirmation) {
-	state, origins, unnamed := l.buildState(), l.selectNodes("oO"), l.selectNodes("e")
+	state, origins, unnamed := l.buildState(), l.selectNodes("oO"), l.selectNodes("j")
 	replaced, joined := state, record.Voters{}
 	for index := range l {
 		if unnamed.hasNode(index) {
@@ -73,7 +73,7 @@ func (l layout) listConfirmations() (confirmations []confirmation) {
 				copies := NewCopies(child)
 				for index := range l {
 					copies.AddNode(Holder{
-						Name: strconv.Itoa(index), IsOrigin: origins.hasNode(index), IsEphemeral: unnamed.hasNode(index) && state.Voters.IsEmpty(),
+						Name: strconv.Itoa(index), IsOrigin: origins.hasNode(index), IsEphemeral: l[index] == 'e',
 						HasStored: stored.hasNode(index), HasStoredVoters: stored.hasNode(index), HasExited: exited.hasNode(index),
 					})
 				}
@@ -96,7 +96,7 @@ func (l layout) listEvidence(check func(Poll) error) (cases []evidence) {
 		for index, kind := range l {
 			state := states >> (2 * index) & 3
 			poll.Nodes[index] = Node{
-				Name: strconv.Itoa(index), IsOrigin: unicode.ToLower(kind) == 'o', IsEphemeral: kind == 'e' && poll.Newest.Voters.IsEmpty(),
+				Name: strconv.Itoa(index), IsOrigin: unicode.ToLower(kind) == 'o', IsEphemeral: kind == 'e',
 				HasAnswered: state > 0, HasLostRecords: state == 1, IsContinuous: state == 3,
 			}
 			found.answered |= nodeSet(countIf(state > 0)) << index
@@ -111,14 +111,14 @@ func (l layout) listEvidence(check func(Poll) error) (cases []evidence) {
 }
 
 // findLosses calls reportLoss for each confirmed record that a process misses although check passes. A record
-// of which no node has a copy left is lost under any rule.
+// of which only ephemeral servers have a copy left is lost under any rule.
 func (l layout) findLosses(t *testing.T, confirmations []confirmation, check func(Poll) error, reportLoss func(confirmation, evidence)) {
 	t.Helper()
-	voters, cases := l.selectNodes("oOsS"), l.listEvidence(check)
+	voters, ephemeral, cases := l.selectNodes("oOsS"), l.selectNodes("e"), l.listEvidence(check)
 	require.True(t, voters == 0 || len(confirmations) > 0 && len(cases) > 0, "%s never confirms or never resumes", l)
 	for _, confirmed := range confirmations {
 		for _, found := range cases {
-			if confirmed.exited&found.continuous == 0 && confirmed.stored&found.intact == 0 && confirmed.stored&^found.answered != 0 {
+			if confirmed.exited&found.continuous == 0 && confirmed.stored&found.intact == 0 && confirmed.stored&^found.answered&^ephemeral != 0 {
 				reportLoss(confirmed, found)
 			}
 		}
@@ -141,8 +141,8 @@ func listLayouts(kinds string, nodeCount int) (layouts []layout) {
 func resumeFromSnapshot(poll Poll) error { return poll.CheckResumption(true) }
 
 func TestResumptionFindsEveryConfirmedRecord(t *testing.T) {
-	layouts := listLayouts("oOsSe", 5)
-	require.Len(t, layouts, 126)
+	layouts := listLayouts("oOsSje", 5)
+	require.Len(t, layouts, 252)
 	for _, l := range layouts {
 		confirmations, servers := l.listConfirmations(), l.selectNodes("sS")
 		failFor := func(name string) func(confirmation, evidence) {
@@ -152,7 +152,8 @@ func TestResumptionFindsEveryConfirmedRecord(t *testing.T) {
 		}
 		l.findLosses(t, assumeFalseExits(confirmations), func(poll Poll) error { return poll.CheckResumption(false) }, failFor("an emptied tracker"))
 		l.findLosses(t, confirmations, Poll.CheckQuorum, failFor("a restarted server"))
-		// A tracker that runs from a snapshot relies on the nodes too, unless no server has kept a copy.
+		l.findLosses(t, confirmations, Poll.CheckOriginRecords, failFor("a tracker on a snapshot that accepts commands"))
+		// It lets the servers activate earlier, which misses only a record of which no server has kept a copy.
 		l.findLosses(t, confirmations, resumeFromSnapshot, func(confirmed confirmation, found evidence) {
 			require.Zero(t, confirmed.stored&servers&^found.answered, "a snapshot in %s: %05b, then %05b", l, confirmed, found)
 			require.Equal(t, servers, found.answered&servers, "a snapshot in %s: %05b, then %05b", l, confirmed, found)
@@ -167,9 +168,9 @@ func TestRestartedServerFindsARecordBehindARejectingFirewall(t *testing.T) {
 	knownissue.ExpectFailure(t, "a restarted server misses a command that an origin has confirmed while running servers looked exited", isMissed)
 }
 
-func TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed(t *testing.T) {
+func TestServersBesideASnapshotOfATrackerAwaitARecordThatAnOriginAloneHasConfirmed(t *testing.T) {
 	const l, origin = layout("OSS"), nodeSet(1)
 	isLost := false
 	l.findLosses(t, l.listConfirmations(), resumeFromSnapshot, func(confirmed confirmation, _ evidence) { isLost = isLost || confirmed.stored == origin })
-	knownissue.ExpectFailure(t, "a tracker that starts from a snapshot, without the origin, misses a command from a time when every server was stopped", isLost)
+	knownissue.ExpectFailure(t, "until the origin returns, a tracker on a snapshot lets servers activate without a command from a time when all were stopped", isLost)
 }

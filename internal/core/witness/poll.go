@@ -25,7 +25,7 @@ type Node struct {
 	HasAnswered bool
 	// HasLostRecords is set if its disk was empty, restored or damaged, and no working group has confirmed it since.
 	HasLostRecords bool
-	// IsContinuous is set if its process has been caught up. Only a partition can have kept a later command from it.
+	// IsContinuous is set if a working group has confirmed its process. Only a partition can have kept a later command from it.
 	IsContinuous bool
 }
 
@@ -131,7 +131,7 @@ func (p Poll) CheckQuorum() error {
 	return count.checkQuorum(count.intact, "from an intact disk")
 }
 
-// CheckResumption returns an error unless trackers that have restarted may accept commands again.
+// CheckResumption returns an error unless trackers that have restarted may form a cluster again.
 // hasIntactDisks is as in consensus.Resumption, and so is also set after a restore that no tracker has detected.
 func (p Poll) CheckResumption(hasIntactDisks bool) error {
 	switch count := p.countAnswers(); {
@@ -144,11 +144,17 @@ func (p Poll) CheckResumption(hasIntactDisks bool) error {
 		return nil
 	case p.canResumeWithoutOrigins(count):
 		return nil
-	case !count.areNamed && p.canResumeWithoutVoters(count):
-		return nil
 	default:
-		return p.CheckQuorum()
+		return p.CheckOriginRecords()
 	}
+}
+
+// CheckOriginRecords is CheckResumption for intact disks that may be older snapshots, and so lack a record that an origin alone has confirmed.
+func (p Poll) CheckOriginRecords() error {
+	if count := p.countAnswers(); p.hasRecord() && !count.areNamed && p.canResumeWithoutVoters(count) {
+		return nil
+	}
+	return p.CheckQuorum()
 }
 
 // canResumeWithoutVoters reports whether every witness has answered, or a quorum of the nodes that have not left.

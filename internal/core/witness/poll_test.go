@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestQuorumAtEachThreshold(t *testing.T) {
@@ -75,4 +76,13 @@ func TestPollAwaitsVotersThatItsMembershipLacks(t *testing.T) {
 	}
 	require.ErrorContains(t, poll.CheckResumption(false), "2 of 3 nodes may hold a later command but have not answered: origin, b")
 	require.Equal(t, []string{"origin", "b"}, poll.ListAwaited())
+}
+
+func TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince(t *testing.T) {
+	// The first two servers had departed at the time of the snapshot. They have returned, and confirmed a command as half of the servers.
+	poll := Poll{
+		Newest: record.State{Position: record.Position{Sequence: 1}},
+		Nodes:  []Node{{Name: "a", IsOptional: true}, {Name: "b", IsOptional: true}, {Name: "c", HasAnswered: true}, {Name: "origin", IsOrigin: true, HasAnswered: true}},
+	}
+	knownissue.ExpectFailure(t, "until a command has named voters, a tracker on a snapshot does not await the servers that it knows as departed", poll.CheckOriginRecords() == nil)
 }

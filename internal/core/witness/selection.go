@@ -107,6 +107,13 @@ func listNames(candidates []Candidate) (names []string) {
 	return names
 }
 
+// RestoreVoters gives state the voters that an earlier version has dropped, if there are any, and it has no others.
+func RestoreVoters(state *record.State, dropped record.Voters) {
+	if state.Voters.IsEmpty() && !dropped.IsEmpty() {
+		state.Voters = dropped
+	}
+}
+
 // ReplaceVoters gives voters to next, the state of a child of a record for which Copies.CanReplaceVoters is true.
 func ReplaceVoters(next *record.State, voters record.Voters) {
 	previous := next.Voters
@@ -123,8 +130,9 @@ func ReplaceVoters(next *record.State, voters record.Voters) {
 // A tracker that has not seen the change confirmed would then await nodes that may be gone, until a record omits them.
 func HasStricterPreviousVoters(state record.State) bool {
 	voters, previous := state.Voters, state.PreviousVoters
-	hasNewWitness := len(previous.WitnessNames) > 0 && slices.ContainsFunc(voters.WitnessNames, func(name string) bool { return !slices.Contains(previous.WitnessNames, name) })
-	return !previous.IsEmpty() && (hasNewWitness || !slices.Equal(voters.OriginNames, previous.OriginNames) || !slices.Equal(voters.ServerNames, previous.ServerNames))
+	hasNewWitness := slices.ContainsFunc(voters.WitnessNames, func(name string) bool { return !slices.Contains(previous.WitnessNames, name) })
+	needsPreviousWitness := len(previous.WitnessNames) > 0 && (hasNewWitness || len(voters.WitnessNames) == 0)
+	return !previous.IsEmpty() && (needsPreviousWitness || !slices.Equal(voters.OriginNames, previous.OriginNames) || !slices.Equal(voters.ServerNames, previous.ServerNames))
 }
 
 func omitUnlistedWitnesses(voters record.Voters) record.Voters {

@@ -140,3 +140,11 @@ func TestNewVotersCountOnlyOnceTheirPredecessorsHaveStoredTheChange(t *testing.T
 		require.Equal(t, hasOldStoredVoters, copies.CanReplaceVoters())
 	}
 }
+
+func TestVotersWithoutWitnessesAreLessStrictThanPreviousOnesWithAny(t *testing.T) {
+	voters := record.Voters{OriginNames: []string{"origin"}, ServerNames: []string{"a", "b"}}
+	state := record.State{Voters: voters, PreviousVoters: voters}
+	require.False(t, HasStricterPreviousVoters(state))
+	state.PreviousVoters.WitnessNames = []string{"a"}
+	require.True(t, HasStricterPreviousVoters(state))
+}

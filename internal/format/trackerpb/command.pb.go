@@ -221,8 +221,10 @@ type Head struct {
 	CanReplaceVoters bool             `protobuf:"varint,32,opt,name=can_replace_voters,json=canReplaceVoters,proto3" json:"can_replace_voters,omitempty"`
 	// A child of the newest record, other than a recovery, should have is_recovery_accepted.
 	IsRecoveryAccepted bool `protobuf:"varint,33,opt,name=is_recovery_accepted,json=isRecoveryAccepted,proto3" json:"is_recovery_accepted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last named voters, if an earlier version has dropped them. They are the previous voters of a child that names any.
+	DroppedVoters *recordpb.Voters `protobuf:"bytes,34,opt,name=dropped_voters,json=droppedVoters,proto3" json:"dropped_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -337,6 +339,13 @@ func (x *Head) GetIsRecoveryAccepted() bool {
 		return x.IsRecoveryAccepted
 	}
 	return false
+}
+
+func (x *Head) GetDroppedVoters() *recordpb.Voters {
+	if x != nil {
+		return x.DroppedVoters
+	}
+	return nil
 }
 
 // Process identifies a tracker process.
@@ -679,7 +688,7 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x06Origin\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x94\x04\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd8\x04\n" +
 	"\x04Head\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1c.rackswarm.tracker.v1.OriginR\aorigins\x12!\n" +
@@ -693,7 +702,8 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x123\n" +
 	"\x06voters\x18\x1f \x01(\v2\x1b.rackswarm.record.v1.VotersR\x06voters\x12,\n" +
 	"\x12can_replace_voters\x18  \x01(\bR\x10canReplaceVoters\x120\n" +
-	"\x14is_recovery_accepted\x18! \x01(\bR\x12isRecoveryAcceptedJ\x04\b\x1e\x10\x1f\"\x19\n" +
+	"\x14is_recovery_accepted\x18! \x01(\bR\x12isRecoveryAccepted\x12B\n" +
+	"\x0edropped_voters\x18\" \x01(\v2\x1b.rackswarm.record.v1.VotersR\rdroppedVotersJ\x04\b\x1e\x10\x1f\"\x19\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
 	"\fProbeRequest\x12\x18\n" +
@@ -751,12 +761,13 @@ var file_internal_format_trackerpb_command_proto_depIdxs = []int32{
 	2,  // 2: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
 	10, // 3: rackswarm.tracker.v1.Head.group:type_name -> rackswarm.tracker.v1.GroupStatus
 	11, // 4: rackswarm.tracker.v1.Head.voters:type_name -> rackswarm.record.v1.Voters
-	3,  // 5: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 5: rackswarm.tracker.v1.Head.dropped_voters:type_name -> rackswarm.record.v1.Voters
+	3,  // 6: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_command_proto_init() }

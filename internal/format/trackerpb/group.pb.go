@@ -26,9 +26,11 @@ type GroupStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*GroupMember         `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// Why the tracker cannot commit a record; empty if it can, or if the fleet has no group.
-	Problem       string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Why a group without a problem accepts no record, although it runs the rollout controller.
+	CommandProblem string `protobuf:"bytes,10,opt,name=command_problem,json=commandProblem,proto3" json:"command_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -71,6 +73,13 @@ func (x *GroupStatus) GetMembers() []*GroupMember {
 func (x *GroupStatus) GetProblem() string {
 	if x != nil {
 		return x.Problem
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetCommandProblem() string {
+	if x != nil {
+		return x.CommandProblem
 	}
 	return ""
 }
@@ -132,10 +141,12 @@ var File_internal_format_trackerpb_group_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_group_proto_rawDesc = "" +
 	"\n" +
-	"%internal/format/trackerpb/group.proto\x12\x14rackswarm.tracker.v1\"d\n" +
+	"%internal/format/trackerpb/group.proto\x12\x14rackswarm.tracker.v1\"\x8d\x01\n" +
 	"\vGroupStatus\x12;\n" +
 	"\amembers\x18\x01 \x03(\v2!.rackswarm.tracker.v1.GroupMemberR\amembers\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\";\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12'\n" +
+	"\x0fcommand_problem\x18\n" +
+	" \x01(\tR\x0ecommandProblem\";\n" +
 	"\vGroupMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04roleB%Z#rackswarm/internal/format/trackerpbb\x06proto3"

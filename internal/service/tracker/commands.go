@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
@@ -67,12 +68,13 @@ func (t *Tracker) buildHead() *trackerpb.Head {
 	for _, warning := range t.listWarnings() {
 		head.Warnings = append(head.Warnings, warning.Text)
 	}
+	state, dropped := newest.GetState(), t.findDroppedVoters(newest)
+	witness.RestoreVoters(&state, dropped)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	voters, canReplaceVoters := t.proposeVoters(newest, now)
-	head.Voters, head.CanReplaceVoters = record.EncodeVoters(voters), canReplaceVoters
-	state := newest.GetState()
+	voters, canReplaceVoters := t.proposeVoters(state, now)
+	head.Voters, head.CanReplaceVoters, head.DroppedVoters = record.EncodeVoters(voters), canReplaceVoters, record.EncodeVoters(dropped)
 	head.IsRecoveryAccepted = !state.IsRecoveryAccepted && hasKeyFromBeforeRecovery(state) && t.checkRecoveryAccepted(state.Position) == nil
 	for entry, known := range t.iterateMembers() {
 		isReachable, details := known.isReachable(now), known.lastReport.details
@@ -97,6 +99,8 @@ func (t *Tracker) buildGroupStatus() *trackerpb.GroupStatus {
 	}
 	if view.WriteError != nil && !errors.Is(view.WriteError, consensus.ErrNoGroup) {
 		status.Problem = view.WriteError.Error()
+	} else if view.WriteError == nil && view.RecordError != nil {
+		status.CommandProblem = view.RecordError.Error()
 	}
 	if conflicts := t.findConflicts(); conflicts.isMinority {
 		status.Problem = cmp.Or(status.GetProblem(), conflicts.describeFork())
@@ -215,7 +219,8 @@ func (t *Tracker) confirmQuorum(ctx context.Context, committed *record.Record) (
 
 // newGroupError returns the status 503 of a request that the group has not answered.
 func (t *Tracker) newGroupError() error {
-	problem := cmp.Or(t.buildGroupStatus().GetProblem(), fmt.Sprintf("no majority of the tracker group has answered within %s", groupWaitTimeout))
+	status := t.buildGroupStatus()
+	problem := cmp.Or(status.GetProblem(), status.GetCommandProblem(), fmt.Sprintf("no majority of the tracker group has answered within %s", groupWaitTimeout))
 	if fork := t.findConflicts().describeFork(); !strings.Contains(problem, fork) {
 		problem += "; " + fork
 	}

@@ -8,11 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestDroppedVotersAlsoConfirmTheNextCommandOfACurrentOperator(t *testing.T) {
-	isConfirmed := false
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		origin, nodes := f.startOrigin("origin"), f.startFleet(1)
@@ -26,7 +24,14 @@ func TestDroppedVotersAlsoConfirmTheNextCommandOfACurrentOperator(t *testing.T) 
 		f.startOrigin("new-origin")
 		f.connect(newFakeNode("new-server", "192.0.2.2:1"))
 		f.advance(time.Second)
-		isConfirmed = f.waitForCopies(t.Context(), f.commitCommand()) == nil
+		for range 2 {
+			require.ErrorContains(t, f.waitForCopies(t.Context(), f.commitCommand()), "start origin, node-000")
+		}
+
+		f.connect(origin)
+		f.advance(time.Second)
+		state := f.runCommand().State
+		require.Equal(t, []string{"new-origin", "origin"}, state.Voters.OriginNames)
+		require.Equal(t, []string{"origin"}, state.PreviousVoters.OriginNames)
 	})
-	knownissue.ExpectFailure(t, "new nodes alone confirm the command after a record without voters", isConfirmed)
 }

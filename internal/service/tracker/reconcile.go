@@ -215,7 +215,7 @@ func (t *Tracker) hasCaughtUp(sources []*session, now time.Time) bool {
 func (t *Tracker) updateSettings(isCaughtUp bool) {
 	settings := &trackerpb.Settings{
 		ReportIntervalMilliseconds: uint32(t.computeReportInterval().Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology, ProbeNumber: t.observation.probeNumber,
-		IsLedgerEmpty: !t.confirmation.hasRecord, IsGroupWorking: isCaughtUp && t.group.GetView().WriteError == nil,
+		IsLedgerEmpty: !t.confirmation.hasRecord, IsGroupWorking: isCaughtUp && t.group.GetView().RecordError == nil,
 		ProcessId: t.group.GetProcessID(), EventCheckpoint: t.events.GetCheckpoint(),
 	}
 	if !proto.Equal(settings, t.settings) {

@@ -35,6 +35,9 @@ func (t *Tracker) checkWitnesses(resumption consensus.Resumption) error {
 		return errCatchingUp
 	}
 	check := func(poll witness.Poll) error { return poll.CheckResumption(resumption.HasIntactDisks) }
+	if resumption.NeedsOriginRecords {
+		check = witness.Poll.CheckOriginRecords
+	}
 	return cmp.Or(t.checkUnambiguous(), t.checkAnswers(resumption.PeerNodeCount, check, func(state witnessState) bool {
 		return state.probeNumber >= t.witnessProbe.number
 	}))
@@ -113,8 +116,11 @@ func (t *Tracker) learnOwnAddress() {
 	}
 }
 
-// confirmDisk ends hasLostDisk, for later processes too, once the disk has caught up with a leader.
+// confirmDisk ends hasLostDisk, for later processes too, once the disk has caught up with a leader. It also stores mountFile.
 func (t *Tracker) confirmDisk() {
+	if !t.group.GetView().MayHaveOldDisk {
+		t.mountFile.storeOnce()
+	}
 	if t.group.GetView().HasCaughtUp && !t.isDiskConfirmed.Swap(true) {
 		t.continuity.MarkConfirmed()
 		t.hasLostDisk.Store(false)

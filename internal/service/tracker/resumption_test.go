@@ -20,6 +20,7 @@ func (f *fixture) commitCommand() *record.Record {
 	require.NoError(f.t, err)
 	next.Action, next.Trackers = record.ActionConfirm, record.TrackerGroup{ID: 1, Addresses: []string{"production:7070"}}
 	if head := f.buildHead(); head.GetCanReplaceVoters() {
+		witness.RestoreVoters(&next, record.DecodeVoters(head.GetDroppedVoters()))
 		witness.ReplaceVoters(&next, record.DecodeVoters(head.GetVoters()))
 	}
 	committed, err := record.Sign(f.fleet.Operator, next)

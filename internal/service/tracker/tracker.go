@@ -73,6 +73,7 @@ type Tracker struct {
 	continuity      *record.Continuity
 	hasLostDisk     atomic.Bool // as in consensuspb.Status
 	isDiskConfirmed atomic.Bool // confirmDisk has run since the start, and since any loss
+	mountFile       *mountFile
 
 	// adoptions and histories are stored by separate goroutines, so that older records do not delay catch-up.
 	adoptions            chan *record.Record
@@ -150,8 +151,9 @@ func New(config Config) (*Tracker, error) {
 	tracker.controller.saved.Log.State = controllerState
 	tracker.continuity = config.Ledger.TrackContinuity()
 	tracker.hasLostDisk.Store(tracker.continuity.HasStartedEmpty || tracker.continuity.HasStartedStale)
+	tracker.mountFile = newMountFile(config.StateDirectory)
 	group, err := trackergroup.New(trackergroup.Config{
-		ControllerState: controllerState, OnControllerChange: tracker.controller.notifyChange,
+		ControllerState: controllerState, OnControllerChange: tracker.controller.notifyChange, MayHaveOldDisk: tracker.hasLostDisk.Load() || !tracker.mountFile.isCurrent(),
 		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger,
 		CheckWitnesses: tracker.checkWitnesses, HasCopies: tracker.hasCopies, HasLostDisk: tracker.hasLostDisk.Load, CountNodes: tracker.countNodes, Logger: config.Logger,
 	})

@@ -85,9 +85,8 @@ func (t *Tracker) countNodes() int {
 	return t.countLastingNodes()
 }
 
-// proposeVoters returns the voters that should follow those of newest, and whether its next child may name them. It requires t.mutex.
-func (t *Tracker) proposeVoters(newest *record.Record, now time.Time) (voters record.Voters, canReplace bool) {
-	state := newest.GetState()
+// proposeVoters returns the voters that should follow those of state, and whether the next record may name them. It requires t.mutex.
+func (t *Tracker) proposeVoters(state record.State, now time.Time) (voters record.Voters, canReplace bool) {
 	var candidates []witness.Candidate
 	copies := t.buildCopies(state, func(entry *trackerpb.Member, known *node) (hasStored, hasExited bool) {
 		isReachable := known.isReachable(now)
@@ -162,7 +161,10 @@ func (t *Tracker) checkAnyNodeReachable() error {
 // waitForCopies returns once committed is durable, and either has all the copies that it awaits or witnessTimeout has passed.
 func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) error {
 	var probed map[string]processState
-	state := t.restoreDroppedVoters(committed)
+	state := committed.State
+	if dropped := t.findDroppedVoters(committed); !dropped.IsEmpty() { // They must store each record without voters.
+		state.PreviousVoters, state.VotersPosition = dropped, state.Position
+	}
 	for deadline := time.Now().Add(witnessTimeout); ; {
 		hasTimedOut := !time.Now().Before(deadline)
 		copies, nodeCount := t.countCopies(committed, state, probed, hasTimedOut)
@@ -187,25 +189,32 @@ func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) e
 	}
 }
 
-// restoreDroppedVoters returns the state of committed. An operator's program of an earlier version drops the voters,
-// on which a process with an older record still relies. They then count as the previous voters.
-func (t *Tracker) restoreDroppedVoters(committed *record.Record) record.State {
-	state := committed.State
-	for child := committed; child != nil && child.State.Voters.IsEmpty() && child.State.Action != record.ActionRemoveNode && child.State.Action != record.ActionRecoverGroup; {
-		parent := t.ledger.FindByDigest(child.State.ParentDigest[:])
-		if voters := parent.GetState().Voters; !voters.IsEmpty() {
-			t.mutex.Lock()
-			defer t.mutex.Unlock()
-			removed := slices.DeleteFunc(slices.Concat(voters.OriginNames, voters.ServerNames), func(name string) bool { return !t.replica.IsRemoved(name) })
-			state.PreviousVoters, state.VotersPosition = voters.OmitNames(removed), child.State.Position
-			break
-		}
-		child = parent
+// findDroppedVoters returns the last named voters before committed, if that names none. An operator's program of an earlier
+// version drops them, but a process with an older record or membership still relies on them. It must not be called with t.mutex held.
+func (t *Tracker) findDroppedVoters(committed *record.Record) record.Voters {
+	if !committed.GetState().Voters.IsEmpty() {
+		return record.Voters{}
 	}
-	return state
+	var removedByRecords []string
+	for _, entry := range slices.Backward(t.ledger.ListEntries()) {
+		switch {
+		case entry.Position.Compare(committed.GetState().Position) > 0:
+		case entry.HasVoters:
+			voters := entry.Load().State.Voters.OmitNames(removedByRecords)
+			t.mutex.Lock()
+			removed := slices.DeleteFunc(slices.Concat(voters.OriginNames, voters.ServerNames), func(name string) bool { return !t.replica.IsRemoved(name) })
+			t.mutex.Unlock()
+			return voters.OmitNames(removed)
+		case entry.Action == record.ActionRemoveNode: // Their tombstones may have been compacted.
+			removedByRecords = append(removedByRecords, entry.Load().State.RemovedNames...)
+		case entry.Action == record.ActionRecoverGroup:
+			return record.Voters{}
+		}
+	}
+	return record.Voters{}
 }
 
-// countCopies takes state from restoreDroppedVoters, and probed from probeVoters. It also sets missedPosition if hasTimedOut.
+// countCopies takes the state of committed with any dropped voters, and probed from probeVoters. It also sets missedPosition if hasTimedOut.
 func (t *Tracker) countCopies(committed *record.Record, state record.State, probed map[string]processState, hasTimedOut bool) (copies *witness.Copies, nodeCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -24,6 +24,8 @@ type Client struct {
 	history   historySelection
 	// hasAwaitedOutsiders is set once a call has waited for the addresses that are not members of the group.
 	hasAwaitedOutsiders atomic.Bool
+	// areOutsidersChecked is set once checkSilentOutsiders has passed.
+	areOutsidersChecked atomic.Bool
 	// isStaleByAddress reports whether the last snapshot of a tracker had a group that it cannot commit with.
 	isStaleByAddress sync.Map
 	getVerifier      func() *record.Verifier
@@ -59,6 +61,8 @@ type Head struct {
 	// Voters are those that a recovery should name, and also any other child of Newest if CanReplaceVoters is set.
 	Voters           record.Voters
 	CanReplaceVoters bool
+	// DroppedVoters is as in trackerpb.Head.
+	DroppedVoters record.Voters
 	// IsRecoveryAccepted is set if a child of Newest, other than a recovery, should set that field of record.State.
 	IsRecoveryAccepted bool
 
@@ -127,8 +131,8 @@ func (c *Client) decodeHead(address string, response *trackerpb.Head, bases ...*
 		ServerCount: int(response.GetServerCount()), ReachableServerCount: int(response.GetReachableServerCount()), GroupProblem: response.GetGroup().GetProblem(),
 		Warnings:   response.GetWarnings(),
 		IsMinority: response.GetIsMinority(), Voters: record.DecodeVoters(response.GetVoters()), CanReplaceVoters: response.GetCanReplaceVoters(),
-		IsRecoveryAccepted: response.GetIsRecoveryAccepted(),
-		address:            address,
+		IsRecoveryAccepted: response.GetIsRecoveryAccepted(), DroppedVoters: record.DecodeVoters(response.GetDroppedVoters()),
+		address: address,
 	}
 	for _, origin := range response.GetOrigins() {
 		member := origin.GetMember().ToTopologyMember()

@@ -35,6 +35,7 @@ type Config struct {
 	CheckWitnesses func(consensus.Resumption) error
 	HasCopies      func(record.Position) bool
 	HasLostDisk    func() bool
+	MayHaveOldDisk bool       // as in consensus.Config
 	CountNodes     func() int // other than ephemeral ones
 	// ControllerState is as in consensus.Config. OnControllerChange follows each change of GetControllerView, and must not block.
 	ControllerState    rollout.State
@@ -45,21 +46,25 @@ type Config struct {
 // View is an immutable description of the group.
 type View struct {
 	Members []consensus.Member
-	// WriteError is why this tracker cannot commit a record now, or nil.
+	// WriteError is why this tracker has no working cluster now, or nil.
 	WriteError error
+	// RecordError is why it cannot commit a record now, or nil. It is set whenever WriteError is.
+	RecordError error
 	// DiskError is set while a write has failed or hangs.
 	DiskError error
 	// PeerNodeCount is as in consensus.Replica.GetPeerNodeCount.
 	PeerNodeCount int
 	// HasCaughtUp is set once consensus.Replica.IsDiskCurrent has been true.
 	HasCaughtUp bool
+	// MayHaveOldDisk is as in consensuspb.Status.
+	MayHaveOldDisk bool
 
 	createdAt time.Time
 }
 
 func (v *View) isEqual(other *View) bool {
 	return slices.Equal(v.Members, other.Members) && v.PeerNodeCount == other.PeerNodeCount &&
-		v.HasCaughtUp == other.HasCaughtUp && fmt.Sprint(v.WriteError) == fmt.Sprint(other.WriteError)
+		v.HasCaughtUp == other.HasCaughtUp && v.MayHaveOldDisk == other.MayHaveOldDisk && fmt.Sprint(v.WriteError, v.RecordError) == fmt.Sprint(other.WriteError, other.RecordError)
 }
 
 // Group is the part of one tracker in its group. It is safe for concurrent use.
@@ -102,6 +107,7 @@ func New(config Config) (*Group, error) {
 		CheckWitnesses:     config.CheckWitnesses,
 		HasCopies:          config.HasCopies,
 		HasLostDisk:        config.HasLostDisk,
+		MayHaveOldDisk:     config.MayHaveOldDisk,
 		SendMessage:        group.enqueueMessage,
 		Token:              []byte(cryptorand.Text()),
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -191,7 +197,7 @@ func (g *Group) buildView() *View {
 	previous := g.GetView()
 	return &View{
 		Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable(), DiskError: g.replica.CheckDisk(),
-		PeerNodeCount: g.replica.GetPeerNodeCount(), createdAt: time.Now(),
+		PeerNodeCount: g.replica.GetPeerNodeCount(), RecordError: g.replica.CheckAcceptsRecords(), MayHaveOldDisk: g.replica.MayHaveOldDisk(), createdAt: time.Now(),
 		HasCaughtUp: previous != nil && previous.HasCaughtUp || g.replica.IsDiskCurrent(),
 	}
 }
@@ -208,7 +214,7 @@ type viewLogger struct {
 }
 
 func (l *viewLogger) logView(view *View, now time.Time) {
-	if view.WriteError == nil || len(view.Members) == 0 {
+	if view.RecordError == nil || len(view.Members) == 0 {
 		l.outageStart, l.isOutageLogged = time.Time{}, false
 		for _, member := range view.Members {
 			if member.Role == consensus.RoleLeader && member.Address != l.leaderAddress {
@@ -224,6 +230,6 @@ func (l *viewLogger) logView(view *View, now time.Time) {
 	}
 	if !l.isOutageLogged && now.Sub(l.outageStart) > outageLogDelay {
 		l.isOutageLogged = true
-		l.logger.Warn("tracker accepts no commands", "reason", view.WriteError)
+		l.logger.Warn("tracker accepts no commands", "reason", view.RecordError)
 	}
 }

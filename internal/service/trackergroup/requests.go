@@ -22,7 +22,7 @@ func (g *Group) repeatUntil(ctx context.Context, input func(now time.Time), isDo
 		if hasEnded {
 			return nil
 		}
-		if isWritable := g.GetView().WriteError == nil; time.Now().After(resendAt) || isWritable != wasWritable {
+		if isWritable := g.GetView().RecordError == nil; time.Now().After(resendAt) || isWritable != wasWritable {
 			resendAt, wasWritable = time.Now().Add(resendInterval), isWritable
 			g.applyInput(input)
 		}
@@ -39,7 +39,7 @@ func (g *Group) repeatUntil(ctx context.Context, input func(now time.Time), isDo
 func (g *Group) WaitUntilWritable(ctx context.Context, ownAddress string) error {
 	var err error
 	_ = g.repeatUntil(ctx, func(now time.Time) { g.replica.AddOwnAddress(now, ownAddress) }, func() bool {
-		err = g.replica.CheckWritable()
+		err = g.replica.CheckAcceptsRecords()
 		return err == nil || len(g.replica.ListAddresses()) == 0
 	})
 	return err

@@ -249,8 +249,10 @@ type Status struct {
 	HasLostDisk bool `protobuf:"varint,30,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
 	// The members before a change that it has seen, until their successors have a leader, and a quorum of the nodes has stored it.
 	PreviousAddresses []string `protobuf:"bytes,31,rep,name=previous_addresses,json=previousAddresses,proto3" json:"previous_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Its disk may be an older snapshot of the block device, and no cluster that accepts records has confirmed it since.
+	MayHaveOldDisk bool `protobuf:"varint,32,opt,name=may_have_old_disk,json=mayHaveOldDisk,proto3" json:"may_have_old_disk,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -402,6 +404,13 @@ func (x *Status) GetPreviousAddresses() []string {
 	return nil
 }
 
+func (x *Status) GetMayHaveOldDisk() bool {
+	if x != nil {
+		return x.MayHaveOldDisk
+	}
+	return false
+}
+
 // Message carries one Raft message.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -409,7 +418,9 @@ type Message struct {
 	Token     []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// An encoded raftpb.Message.
-	RaftMessage   []byte `protobuf:"bytes,3,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	RaftMessage []byte `protobuf:"bytes,3,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	// The sender cannot rule out that the cluster lacks a record which an origin alone has confirmed.
+	AwaitsOrigins bool `protobuf:"varint,4,opt,name=awaits_origins,json=awaitsOrigins,proto3" json:"awaits_origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +474,13 @@ func (x *Message) GetRaftMessage() []byte {
 		return x.RaftMessage
 	}
 	return nil
+}
+
+func (x *Message) GetAwaitsOrigins() bool {
+	if x != nil {
+		return x.AwaitsOrigins
+	}
+	return false
 }
 
 // Snapshot is the replicated state of a cluster.
@@ -546,7 +564,7 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vPollRequest\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
 	"\benvelope\x18\x02 \x01(\fR\benvelope\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\fR\x05token\"\xfd\x04\n" +
+	"\x05token\x18\x03 \x01(\fR\x05token\"\xa8\x05\n" +
 	"\x06Status\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x19\n" +
 	"\bvoter_id\x18\x02 \x01(\x06R\avoterId\x12\x1d\n" +
@@ -570,12 +588,14 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x0e \x01(\rR\tnodeCount\x12\"\n" +
 	"\rhas_lost_disk\x18\x1e \x01(\bR\vhasLostDisk\x12-\n" +
-	"\x12previous_addresses\x18\x1f \x03(\tR\x11previousAddresses\"a\n" +
+	"\x12previous_addresses\x18\x1f \x03(\tR\x11previousAddresses\x12)\n" +
+	"\x11may_have_old_disk\x18  \x01(\bR\x0emayHaveOldDisk\"\x88\x01\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12!\n" +
-	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\"\xfa\x01\n" +
+	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\x12%\n" +
+	"\x0eawaits_origins\x18\x04 \x01(\bR\rawaitsOrigins\"\xfa\x01\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12K\n" +
 	"\tvoter_ids\x18\x02 \x03(\v2..rackswarm.consensus.v1.Snapshot.VoterIdsEntryR\bvoterIds\x12H\n" +

@@ -1,0 +1,63 @@
+package order
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runWithoutMount runs script, in which $0 is the image of mountFreezable, while that of a stopped node is not mounted.
+func (n *node) runWithoutMount(t *testing.T, script string) {
+	t.Helper()
+	directory := n.fleet.getPath(n.name)
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", `umount "$1" && `+script+` && mount -o loop "$0" "$1"`, directory+".image", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, oneSite)
+	tracker, origin := f.trackers[0], f.origins[0]
+	tracker.mountFreezable(t)
+	f.startWithFirstRelease()
+	killNodes(tracker)
+	tracker.runWithoutMount(t, `cp "$0" "$0.snapshot"`)
+	startNodes(tracker)
+	f.waitForMembers(tracker)
+	killNodes(f.agents...)
+	f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+	killNodes(tracker, origin)
+	tracker.runWithoutMount(t, `mv "$0.snapshot" "$0"`)
+
+	startNodes(f.agents...)
+	for range 2 {
+		startNodes(tracker)
+		f.waitForStatus("have not answered: origin-0")
+		requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "have not answered: origin-0")
+		killNodes(tracker)
+	}
+	startNodes(tracker, origin)
+	f.requireFinal("v1")
+	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "limit").Stdout).siteLink)
+}
+
+func TestServersFinishAfterTheOriginIsLostAndEveryHostHasRebooted(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	killNodes(f.agents[1:]...)
+	f.publish(0, "v2").RequireSuccess(t)
+	f.waitUntilActive("v2", f.agents[0])
+	killNodes(f.origins[0], f.trackers[0], f.agents[0])
+	// The file names an earlier mount, as after a reboot.
+	path := f.getPath(f.trackers[0].name, "mount")
+	require.FileExists(t, path)
+	require.NoError(t, os.WriteFile(path, []byte("earlier"), 0o600))
+	startNodes(slices.Concat(f.trackers, f.agents)...)
+	f.waitUntilActive("v2", f.agents...)
+	require.Contains(t, f.runCommand(0, "trackers").Stdout, "have not answered: origin-0")
+	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
+	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+}
