@@ -4,8 +4,11 @@
 
 **How it showed.** A server was cordoned at a fork. Both sides uncordoned it, and the discarded side cordoned it again. The recovery ended that cordon, and the server switched.
 
-**Cause.** `keepRestrictions` compares only the head with the fork. By reading, a repeated pause or cap is lost too.
+**Cause.** `keepRestrictions` compared only the head with the fork. A repeated pause or cap was lost too.
 
-**Fix.** Open: no fix was tried yet.
+**Fix.** It compares the head with every record of its side. If the trackers lack some that may have lifted a restriction, all of the head's count as added.
 
-**Test.** `TestRecoveryKeepsACordonThatWasLiftedAndSetAgain`, an expected failure.
+**Cost and limits.** In that case a restriction that the selected side has lifted returns. The head alone is the same whether or not its side has lifted it and set it again, and a needless cordon is the safer error.
+A position for each restriction would decide it, but operators of the earlier version drop unknown fields.
+
+**Tests.** `TestRecoveryKeepsACordonThatWasLiftedAndSetAgain`. `TestRecoveryRestoresNoLiftedCordonWithoutTheRecordsOfTheDiscardedHistory` is an expected failure.

@@ -15,15 +15,46 @@ func keepRestrictions(next *record.State, selected *record.Record, heads, record
 		if head == selected || head.Signer.Generation < selected.Signer.Generation || !head.SharesAncestryWith(selected) {
 			continue
 		}
-		base, limits := findSettingsAtFork(selected, head, records), head.State.Limits
-		next.Limits = record.Limits{
-			IsPaused:                 next.Limits.IsPaused || limits.IsPaused && !base.Limits.IsPaused,
-			RackIngressBitsPerSecond: selectCap(next.Limits.RackIngressBitsPerSecond, limits.RackIngressBitsPerSecond, base.Limits.RackIngressBitsPerSecond),
-			RackEgressBitsPerSecond:  selectCap(next.Limits.RackEgressBitsPerSecond, limits.RackEgressBitsPerSecond, base.Limits.RackEgressBitsPerSecond),
-			SiteLinkBitsPerSecond:    selectCap(next.Limits.SiteLinkBitsPerSecond, limits.SiteLinkBitsPerSecond, base.Limits.SiteLinkBitsPerSecond),
+		for _, earlier := range listEarlierSettings(selected, head, records) {
+			addRestrictions(next, head.State, earlier)
 		}
-		next.CordonedNames = record.MergeNames(next.CordonedNames, slices.DeleteFunc(slices.Clone(head.State.CordonedNames), base.IsCordoned))
 	}
+	if !next.HasSettingsOf(selected.State) { // signChange compares them only with those of the parent, which may be another head.
+		next.SettingsPosition = next.Position
+	}
+}
+
+// addRestrictions gives next each restriction that discarded has and earlier lacks.
+func addRestrictions(next *record.State, discarded, earlier record.State) {
+	limits := discarded.Limits
+	next.Limits = record.Limits{
+		IsPaused:                 next.Limits.IsPaused || limits.IsPaused && !earlier.Limits.IsPaused,
+		RackIngressBitsPerSecond: selectCap(next.Limits.RackIngressBitsPerSecond, limits.RackIngressBitsPerSecond, earlier.Limits.RackIngressBitsPerSecond),
+		RackEgressBitsPerSecond:  selectCap(next.Limits.RackEgressBitsPerSecond, limits.RackEgressBitsPerSecond, earlier.Limits.RackEgressBitsPerSecond),
+		SiteLinkBitsPerSecond:    selectCap(next.Limits.SiteLinkBitsPerSecond, limits.SiteLinkBitsPerSecond, earlier.Limits.SiteLinkBitsPerSecond),
+	}
+	next.CordonedNames = record.MergeNames(next.CordonedNames, slices.DeleteFunc(slices.Clone(discarded.CordonedNames), earlier.IsCordoned))
+}
+
+// listEarlierSettings returns a state for the settings at the fork, and for each that the history of head has had since. If records
+// lack some of those, it adds a state without restrictions, since that history may have lifted any and set it again.
+func listEarlierSettings(selected, head *record.Record, records []*record.Record) []record.State {
+	states := []record.State{findSettingsAtFork(selected, head, records)}
+	changedAt := head.State.SettingsPosition
+	if changedAt == states[0].SettingsPosition || changedAt.Sequence == 0 || head.SharesAncestorAt(selected, changedAt) {
+		return states
+	}
+	knownCommands := map[record.Digest]bool{}
+	for _, stored := range append(slices.Clip(records), head) {
+		if head.DescendsFrom(stored) && !selected.DescendsFrom(stored) && !stored.IsProvisional() {
+			states, knownCommands[stored.Digest] = append(states, stored.State), true
+		}
+	}
+	changedAt.Sequence--
+	if isOnlyChange := head.SharesAncestorAt(selected, changedAt); !isOnlyChange && len(knownCommands) < head.CountCommandsMissingFrom(selected) {
+		states = append(states, record.State{})
+	}
+	return states
 }
 
 // findSettingsAtFork returns a state with the last settings that selected and head have shared. The record at the fork may be

@@ -152,11 +152,36 @@ func TestSecondRecoveryRestoresNoLiftedRestriction(t *testing.T) {
 
 func TestRecoveryKeepsACordonThatWasLiftedAndSetAgain(t *testing.T) {
 	signer, common := newTestSigner(t)
-	common = signer.applyChanges(common, setLimits(record.Limits{}, "repeated"))
+	limits := record.Limits{IsPaused: true, SiteLinkBitsPerSecond: 5}
+	common = signer.applyChanges(common, setLimits(limits, "lifted", "repeated"))
 	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}))
-	discarded := signer.applyChanges(common, setLimits(record.Limits{}), setLimits(record.Limits{}, "repeated"))
+	discarded := signer.applyChanges(common, setLimits(record.Limits{}, "lifted"), setLimits(limits, "lifted", "repeated"))
 	actual := signer.recoverHistories(selected, discarded).State
-	knownissue.ExpectFailure(t, "a recovery ends a cordon that the discarded history has lifted and set again", !actual.IsCordoned("repeated"))
+	require.Equal(t, limits, actual.Limits)
+	require.Equal(t, []string{"repeated"}, actual.CordonedNames)
+
+	*signer.records = []*record.Record{common}
+	actual = signer.recoverHistories(selected, discarded).State
+	require.Equal(t, limits, actual.Limits)
+	require.Contains(t, actual.CordonedNames, "repeated", "no tracker has the record that lifted it")
+}
+
+func TestRecoveryRestoresNoLiftedCordonWithoutTheRecordsOfTheDiscardedHistory(t *testing.T) {
+	signer, common := newTestSigner(t)
+	common = signer.applyChanges(common, setLimits(record.Limits{}, "lifted"))
+	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}))
+	discarded := signer.applyChanges(common, keepState, setLimits(record.Limits{}, "added", "lifted"))
+	actual := signer.recoverHistories(selected, discarded).State
+	require.True(t, actual.IsCordoned("added"))
+	knownissue.ExpectFailure(t, "a recovery restores a lifted cordon if no tracker has the records that would show whether the other side has set it again", actual.IsCordoned("lifted"))
+}
+
+func TestRecoveryThatAddsRestrictionsChangesTheSettingsPosition(t *testing.T) {
+	signer, common := newTestSigner(t)
+	discarded := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{IsPaused: true}))
+	actual := signer.recoverHistories(signer.applyChanges(common, keepState), discarded).State
+	require.True(t, actual.Limits.IsPaused)
+	require.Equal(t, actual.Position, actual.SettingsPosition)
 }
 
 func TestRecoveryOfAnEmptiedMemberNeedsTheAuthority(t *testing.T) {
