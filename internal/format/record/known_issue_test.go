@@ -3,21 +3,14 @@ package record
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/test/knownissue"
 )
 
-func TestLedgerRefusesARecoveryWithoutTheAuthorityApproval(t *testing.T) {
+func TestLedgerRefusesARecordThatNoTrackerHasCommitted(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 	ledger, first := openLedger(t, t.TempDir(), fleet.Node), signChild(t, fleet.Operator, nil)
 	requireAccept(t, ledger, first, true)
-	recovery := signChild(t, fleet.Operator, first, startEpoch(2, first), func(state *State) { state.Trackers.Addresses = []string{"fra:7070"} })
-	require.ErrorContains(t, first.CheckRecoveryApproval(fleet.Node, recovery), "has not approved")
-	_, err := ledger.Accept(recovery.Envelope)
-	if err != nil {
-		require.ErrorContains(t, err, "has not approved")
-	}
-	knownissue.ExpectFailure(t, "a node adopts a recovery that a tracker would refuse for its missing approval", err == nil)
+	isNewer, _ := ledger.Accept(signChild(t, fleet.Operator, first).Envelope)
+	knownissue.ExpectFailure(t, "a node that has missed a rotation adopts any child that the replaced key has signed, from any peer", isNewer)
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,7 +119,7 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
-	if err := l.GetNewest().CheckPublisherChild(candidate); err != nil {
+	if err := cmp.Or(l.GetNewest().CheckPublisherChild(candidate), l.checkApproval(candidate)); err != nil {
 		return false, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if err := l.DetectFork(candidate); err != nil || l.GetNewest().Includes(candidate) {
@@ -132,6 +133,14 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	}
 	l.replaceNewest(candidate, entry, err == nil)
 	return true, nil
+}
+
+// checkApproval repeats the trackers' check of a recovery whose parent is the newest record. Records before version 5 had none.
+func (l *Ledger) checkApproval(candidate *Record) error {
+	if newest := l.GetNewest(); newest != nil && !newest.PredatesVersion5 && candidate.State.ParentDigest == newest.Digest {
+		return newest.CheckRecoveryApproval(l.trusted, candidate)
+	}
+	return nil
 }
 
 // WaitForRecord returns once the newest record includes the one in envelope, which it does not accept itself.

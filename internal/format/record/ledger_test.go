@@ -165,3 +165,14 @@ func TestAcceptPublishesNothingOnDiskError(t *testing.T) {
 	require.NoError(t, os.Remove(directory))
 	requireAccept(t, ledger, candidate, true)
 }
+
+func TestLedgerRefusesARecoveryWithoutTheAuthorityApproval(t *testing.T) {
+	fleet := credentialstest.NewFleet(t)
+	ledger, first := openLedger(t, t.TempDir(), fleet.Node), signChild(t, fleet.Operator, nil)
+	requireAccept(t, ledger, first, true)
+	moveGroup := func(state *State) { state.Trackers.Addresses = []string{"fra:7070"} }
+	_, err := ledger.Accept(signChild(t, fleet.Operator, first, startEpoch(2, first), moveGroup).Envelope)
+	require.ErrorIs(t, err, ErrInvalid)
+	require.ErrorContains(t, err, "has not approved")
+	requireAccept(t, ledger, signChild(t, fleet.Operator, first, startEpoch(2, first), moveGroup, func(state *State) { state.ApproveRecovery(fleet.Authority) }), true)
+}
