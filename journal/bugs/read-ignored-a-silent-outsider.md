@@ -6,10 +6,9 @@
 
 **Cause.** A tracker outside the group is awaited for 3 s, and then was dropped.
 
-**Fix.** The snapshot names each such tracker that has timed out, and `status` and `releases` warn of it.
+**Fix.** Reads and commands are refused, and name that tracker. A first fix had only warned.
 
-**Cost and limits.** The read still succeeds: a silent tracker may be a former member whose host is gone, and no wait tells the two apart.
+**Cost and limits.** A listed host that is off, and was no member in the last 512 records, blocks commands until it leaves `--tracker`. A former member causes only a warning, or removing a dead one would block the next rollback.
+So does any address while a member is down. A tracker of another fleet and a second name of that member are both silent, and reads and commands must survive the loss of a member.
 
-**Tests.** `TestReadNamesASilentTrackerOutsideTheGroup`.
-
-**Expected failure.** `TestReadFailsBesideASilentTrackerOutsideTheGroup`.
+**Tests.** `TestReadFailsBesideASilentTrackerOutsideTheGroup`, `TestSilentFormerMemberBlocksNoCommand`. `TestReadNamesASilentTrackerThatMayBeAnAbsentMember` is an expected failure.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -31,11 +32,14 @@ func checkSnapshotsOfSameFleet(a, b *fleetstatus.Snapshot) error {
 // selectGracePeriod returns how long a read waits for the other trackers after an answer with state.
 // Every address is outside the group of a tracker without a record, which may have lost its disk.
 func (c *Client) selectGracePeriod(state record.State) time.Duration {
-	isOutsider := func(address string) bool { return !slices.Contains(state.Trackers.Addresses, address) }
-	if slices.ContainsFunc(c.addresses, isOutsider) && !c.hasAwaitedOutsiders.Load() {
+	if c.listsOutsider(state.Trackers) && !c.hasAwaitedOutsiders.Load() {
 		return outsiderTimeout
 	}
 	return answerGracePeriod
+}
+
+func (c *Client) listsOutsider(group record.TrackerGroup) bool {
+	return slices.ContainsFunc(c.addresses, func(address string) bool { return !group.HasMember(address) })
 }
 
 // CheckSingleHistory returns an error if another of the client's trackers would apply a command to
@@ -43,24 +47,61 @@ func (c *Client) selectGracePeriod(state record.State) time.Duration {
 func (c *Client) CheckSingleHistory(ctx context.Context, first *Head) error {
 	state := &first.Newest.State
 	isOutsider := func(address string) bool { return !slices.Contains(state.Trackers.Addresses, address) }
-	if len(c.addresses) == 1 || len(first.Forks) == 0 && !slices.ContainsFunc(c.addresses, isOutsider) {
+	if len(c.addresses) == 1 || len(first.Forks) == 0 && !c.listsOutsider(state.Trackers) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, outsiderTimeout)
+	callContext, cancel := context.WithTimeout(ctx, outsiderTimeout)
 	defer cancel()
-	defer c.hasAwaitedOutsiders.Store(true)
-	return cmp.Or(callEach(c.addresses, func(address string) error {
-		switch other, _ := c.requestHead(ctx, address, trackerpb.HeadRequest_CONSISTENCY_LOCAL); {
+	heads, isSilent := make([]*Head, len(c.addresses)), make([]bool, len(c.addresses))
+	var calls sync.WaitGroup
+	for index, address := range c.addresses {
+		calls.Go(func() {
+			heads[index], _ = c.requestHead(callContext, address, trackerpb.HeadRequest_CONSISTENCY_LOCAL)
+			isSilent[index] = heads[index] == nil && callContext.Err() != nil
+		})
+	}
+	calls.Wait()
+	c.hasAwaitedOutsiders.Store(true)
+	var silentOutsiders []string
+	var err error
+	for index, address := range c.addresses {
+		switch other := heads[index]; {
+		case isSilent[index] && isOutsider(address):
+			silentOutsiders = append(silentOutsiders, address)
 		case other == nil:
-			return nil
 		case other.Newest == nil && other.ReachableServerCount > 0 && isOutsider(address) && state.Action != record.ActionFormGroup:
 			return fmt.Errorf("the trackers belong to two fleets: %s has servers that have no record of the group %q; list only those of one", address, state.Trackers.Addresses)
 		case other.GroupProblem == "":
-			return cmp.Or(CheckSameFleet(first.Newest, other.Newest), record.CheckConflict(first.Newest, other.Newest))
+			err = cmp.Or(err, CheckSameFleet(first.Newest, other.Newest), record.CheckConflict(first.Newest, other.Newest))
 		default:
-			return CheckSameFleet(first.Newest, other.Newest)
+			err = cmp.Or(err, CheckSameFleet(first.Newest, other.Newest))
 		}
-	})...)
+	}
+	if err != nil {
+		return err
+	}
+	members := slices.DeleteFunc(heads, func(head *Head) bool { return head == nil || !head.HasGroup() })
+	return c.checkSilentOutsiders(ctx, state.Trackers, len(members), silentOutsiders)
+}
+
+// checkSilentOutsiders returns an error if one of addresses, which are not in group and have not answered within outsiderTimeout,
+// may be a tracker of another fleet. It accepts a former member, and any address unless answeredMemberCount
+// accounts for the whole group, since it may be another name of a member that is down.
+func (c *Client) checkSilentOutsiders(ctx context.Context, group record.TrackerGroup, answeredMemberCount int, addresses []string) error {
+	if len(addresses) > 0 && answeredMemberCount >= len(group.Addresses) && !c.areOutsidersChecked.Load() {
+		records, err := c.ListRecords(ctx)
+		if err != nil {
+			return err
+		}
+		for _, address := range addresses {
+			if !slices.ContainsFunc(records, func(stored *record.Record) bool { return stored.State.Trackers.HasMember(address) }) {
+				return fmt.Errorf("tracker %s is not a member of the group %q and has not answered within %s, so it may belong to another fleet; list only the trackers of one",
+					address, group.Addresses, outsiderTimeout)
+			}
+		}
+	}
+	c.areOutsidersChecked.Store(true)
+	return nil
 }
 
 // HasUnlistedMember reports whether the first of listed reaches a member of the group of head that is not one of listed.

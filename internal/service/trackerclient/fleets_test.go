@@ -34,40 +34,81 @@ func TestNodeThatListsTwoFleetsCarriesNoPeersOfTheOneWithoutARecord(t *testing.T
 	require.Equal(t, []string{staging}, node.ListFleetTrackerAddresses())
 }
 
-// newClientWithSilentOutsider lists the sole member of a group, an address that never answers, and one that refuses connections.
-func newClientWithSilentOutsider(t *testing.T) (client *Client, silentAddress string) {
+// newClientWithSilentOutsider lists a running member, an address that never answers, and one that refuses connections.
+// listGroups returns the members of each record.
+func newClientWithSilentOutsider(t *testing.T, listGroups func(member, silent string) [][]string) (client *Client, silentAddress string) {
 	t.Helper()
 	f, member, refusing := newFixture(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)
 	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { silent.Close() })
 	f.startTracker(member)
-	first, err := record.Sign(f.Operator, record.State{Position: record.Position{Sequence: 1}, Trackers: record.TrackerGroup{ID: 1, Addresses: []string{member}}})
-	require.NoError(t, err)
-	_, err = f.startNode("server", t.TempDir(), member).config.Ledger.Accept(first.Envelope)
-	require.NoError(t, err)
-	e2e.WaitUntil(t, "the tracker has the record", func() bool {
-		head, err := f.newClient(member).GetHead(t.Context())
-		return err == nil && head.HasGroup()
-	})
+	ledger := f.startNode("server", t.TempDir(), member).config.Ledger
+	for _, addresses := range listGroups(member, silent.Addr().String()) {
+		next, err := record.DeriveChild(f.Operator, ledger.GetNewest())
+		require.NoError(t, err)
+		next.Action, next.Trackers = record.ActionConfirm, record.TrackerGroup{ID: 1, Addresses: record.MergeNames(addresses)}
+		signed, err := record.Sign(f.Operator, next)
+		require.NoError(t, err)
+		_, err = ledger.Accept(signed.Envelope)
+		require.NoError(t, err)
+		e2e.WaitUntil(t, "the tracker has the record", func() bool {
+			head, err := f.newClient(member).GetHead(t.Context())
+			return err == nil && head.Newest.Includes(signed)
+		})
+	}
 	return f.newClient(member, silent.Addr().String(), refusing), silent.Addr().String()
 }
 
 func TestReadFailsBesideASilentTrackerOutsideTheGroup(t *testing.T) {
 	t.Parallel()
-	client, silentAddress := newClientWithSilentOutsider(t)
-	_, err := client.GetSnapshot(t.Context())
-	if err != nil {
-		require.ErrorContains(t, err, silentAddress)
-	}
-	knownissue.ExpectFailure(t, "a read succeeds although a silent tracker may belong to another fleet", err == nil)
+	client, silentAddress := newClientWithSilentOutsider(t, func(member, _ string) [][]string { return [][]string{{member}} })
+	head, err := client.GetHead(t.Context())
+	require.NoError(t, err)
+	expected := "tracker " + silentAddress + " is not a member"
+	require.ErrorContains(t, client.CheckSingleHistory(t.Context(), head), expected)
+	_, err = client.GetSnapshot(t.Context())
+	require.ErrorContains(t, err, expected)
 }
 
-func TestReadNamesASilentTrackerOutsideTheGroup(t *testing.T) {
+func TestSilentFormerMemberBlocksNoCommand(t *testing.T) {
 	t.Parallel()
-	client, silentAddress := newClientWithSilentOutsider(t)
-	snapshot, err := client.GetSnapshot(t.Context())
+	client, _ := newClientWithSilentOutsider(t, func(member, silent string) [][]string { return [][]string{{member, silent}, {member}} })
+	head, err := client.GetHead(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []string{silentAddress}, snapshot.SilentOutsiders)
-	require.Contains(t, fmt.Sprint(snapshot.ListWarnings(time.Now())), "may belong to another fleet")
+	require.NoError(t, client.CheckSingleHistory(t.Context(), head))
+}
+
+func TestReadNamesASilentTrackerThatMayBeAnAbsentMember(t *testing.T) {
+	t.Parallel()
+	absent := e2e.ReserveAddress(t)
+	client, silentAddress := newClientWithSilentOutsider(t, func(member, _ string) [][]string { return [][]string{{member, absent}} })
+	snapshot, err := client.GetSnapshot(t.Context())
+	if err != nil {
+		require.ErrorContains(t, err, silentAddress)
+	} else {
+		require.Equal(t, []string{silentAddress}, snapshot.SilentOutsiders)
+		require.Contains(t, fmt.Sprint(snapshot.ListWarnings(time.Now())), "may belong to another fleet")
+	}
+	knownissue.ExpectFailure(t, "while a member is down, a read succeeds although a silent address may be a tracker of another fleet", err == nil)
+}
+
+func TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent(t *testing.T) {
+	t.Parallel()
+	f, running, refusing := newFixture(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)
+	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { silent.Close() })
+	f.startTracker(running)
+	startMemberOf := func(name string, addresses ...string) *Session {
+		first, err := record.Sign(f.Operator, record.State{Position: record.Position{Sequence: 1}, Trackers: record.TrackerGroup{ID: 1, Addresses: record.MergeNames(addresses)}})
+		require.NoError(t, err)
+		node := f.startNode(name, t.TempDir(), addresses...)
+		_, err = node.config.Ledger.Accept(first.Envelope)
+		require.NoError(t, err)
+		return node.Session
+	}
+	require.True(t, startMemberOf("isolated", silent.Addr().String()).HasSilentMajority())
+	session := startMemberOf("connected", running, refusing, silent.Addr().String())
+	e2e.WaitUntil(t, "only one member is silent", func() bool { return !session.HasSilentMajority() })
 }

@@ -180,6 +180,18 @@ func (s *Session) IsConnected() bool {
 	return slices.ContainsFunc(s.listStreams(), func(trackerStream *stream) bool { return trackerStream.isConnected.Load() })
 }
 
+// HasSilentMajority reports whether most members of the group neither answer nor refuse connections, and so may commit records behind a partition.
+func (s *Session) HasSilentMajority() bool {
+	group := s.config.Ledger.GetNewest().GetState().Trackers
+	silentCount := len(group.Addresses)
+	for _, trackerStream := range s.listStreams() {
+		if group.HasMember(trackerStream.address) && (trackerStream.isConnected.Load() || trackerStream.hasExited.Load()) {
+			silentCount--
+		}
+	}
+	return 2*silentCount > len(group.Addresses)
+}
+
 // SetAddress replaces Self.Address, and makes every stream register again. It also does what NotifyStatusChanged does.
 func (s *Session) SetAddress(address string) {
 	s.mutex.Lock()

@@ -30,7 +30,7 @@ func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error)
 func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*fleetstatus.Snapshot) bool) (*fleetstatus.Snapshot, error) {
 	revokedCount := c.dialer.GetCredentials().CountRevokedSerials()
 	selectGracePeriod := func(snapshot fleetstatus.AgedSnapshot) time.Duration {
-		if !isSufficient(snapshot.Snapshot) {
+		if group := snapshot.State.Trackers; !isSufficient(snapshot.Snapshot) || group.ID != 0 && c.listsOutsider(group) && !c.areOutsidersChecked.Load() {
 			return outsiderTimeout
 		}
 		return c.selectSnapshotGracePeriod(snapshot)
@@ -57,12 +57,21 @@ func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*f
 		return c.GetSufficientSnapshot(ctx, isSufficient)
 	}
 	merged, err := c.history.mergeSnapshots(snapshots, fleetstatus.AgedSnapshot{})
+	if err != nil || len(merged.State.Trackers.Addresses) == 0 {
+		return merged, err
+	}
 	for _, address := range c.addresses {
-		if isSilent, _ := isSilentByAddress.Load(address); err == nil && isSilent == true && len(merged.State.Trackers.Addresses) > 0 && !merged.State.Trackers.HasMember(address) {
+		if isSilent, _ := isSilentByAddress.Load(address); isSilent == true && !merged.State.Trackers.HasMember(address) {
 			merged.SilentOutsiders = append(merged.SilentOutsiders, address)
 		}
 	}
-	return merged, err
+	members := slices.DeleteFunc(snapshots, func(snapshot fleetstatus.AgedSnapshot) bool {
+		return len(snapshot.State.Trackers.Addresses) == 0
+	})
+	if err := c.checkSilentOutsiders(ctx, merged.State.Trackers, len(members), merged.SilentOutsiders); err != nil {
+		return nil, err
+	}
+	return merged, nil
 }
 
 // selectSnapshotGracePeriod is longer after a stale snapshot, if a tracker that can commit has answered an earlier call.

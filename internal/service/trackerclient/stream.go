@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,7 @@ type stream struct {
 	// flushRequests carries channels to close once a report has been written.
 	flushRequests chan chan struct{}
 	isConnected   atomic.Bool
+	hasExited     atomic.Bool   // the host has refused the last dial
 	encoder       reportEncoder // owned by the writer
 	// processIDs are those of the last trackers at address, oldest first. The writer owns them.
 	processIDs []uint64
@@ -117,7 +119,7 @@ func (s *stream) connect(ctx context.Context) error {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := s.session.config.Dialer.DialStream(dialContext, s.address, trackerpb.StreamProtocol)
-	if err != nil {
+	if s.hasExited.Store(errors.Is(err, syscall.ECONNREFUSED)); err != nil {
 		return err
 	}
 	defer s.setAssignments(nil)
