@@ -8,10 +8,13 @@
 
 **Fix.** Without the trackers' leader, it switches only if most servers, or a quorum of the voters, have answered since that loss. It collects the answers during the download, and peers collect and relay those of the servers that it cannot reach; without that, `faults/combined` stalled.
 
-**Still open.** A command needs only an origin and one server, so most servers can be cut off from it together. They then activate the withdrawn release. So does an agent that has yet to notice the loss of its stream.
+**Second fix.** A command needs only an origin and one server, so most servers could be cut off from it together, and activated v2 as well. Most servers now suffice only while at least half of the trackers answer or refuse connections. Otherwise it takes a quorum of the voters.
 
-**Rejected.** By test: accepting only a quorum of the voters, which closes the first case. `faults/site-link-cut` then did not finish within 70 s instead of 23 s. A site that cannot reach the origin's site cannot tell whether that has confirmed a rollback by itself, so it either risks one or stalls until the link returns.
+**Failed.** Requiring that quorum always: `faults/site-link-cut` did not finish within 70 s instead of 23 s. Peers now also collect the origins' answers for those that cannot reach them.
 
-**Cost.** A minority that is cut off keeps its release until the link returns, and so do the remaining servers while the trackers and most servers are down. With 48 servers and 50 MB, `faults/trackers-down` took 1.146 floors instead of 1.144, and `faults/site-link-cut` 1.140 instead of 1.139 (one run each, on a shared machine).
+**Cost.** Servers that are cut off from the trackers and an origin keep their release until the link returns, even if they are most of the fleet. So do they if those hosts lose power, which looks the same.
+With 48 servers and 50 MB, the first fix made `faults/trackers-down` take 1.146 floors instead of 1.144, and `faults/site-link-cut` 1.140 instead of 1.139 (one run each, on a shared machine).
 
-**Tests.** `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerWithoutHooksFollowsOnlyARollback`. `TestMajorityBehindAPartitionIsIsolated` is the expected failure.
+**Still open.** An agent that has yet to notice the loss of its stream, since any answer is older than the switch that follows it (`TestServerThatHasYetToNoticeAPartitionIsIsolated`). And a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
+
+**Tests.** `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerWithoutHooksFollowsOnlyARollback`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.

@@ -6,7 +6,8 @@
 
 **Cause.** Isolation withholds every release except a rollback.
 
-**Open.** No fix was implemented. The server cannot know of the second rollback, and withholding the first would keep every isolated server on a release that it knows to be withdrawn.
+**Open.** The server runs v2, has `rollback v1`, and is then cut off. In one execution nothing follows, and it must leave v2, which it knows to be withdrawn. In the other, `rollback v3` follows.
+It receives the same messages in both. Waiting leaves it on a withdrawn release in both, and switching in only the second, so it switches.
 
 **Cost and limits.** It follows the second once the link returns.
 

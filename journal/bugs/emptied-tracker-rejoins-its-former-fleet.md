@@ -7,6 +7,7 @@
 **Cause.** A member is its address.
 
 **Fix.** None. The tracker has the same disk, flags and messages as a member whose disk was replaced, which must rejoin by itself.
+The new server has the same as a new server of the former fleet that lists one member, which must follow it. Only the operator knows of the move, and `--fleet` is how to state it.
 
 **Rejected or failed.** On paper: a mandatory `--fleet` ends the quick start without flags. A new node that refuses a record unless it lists most members would strand nodes whose flags predate `trackers add`.
 

@@ -12,9 +12,9 @@ import (
 
 // answer says that the ledger includes the records which a node had at answeredAt, or later.
 type answer struct {
-	answeredAt  time.Time
-	hasLostDisk bool
-	isCaughtUp  bool // false if the answer was relayed
+	answeredAt   time.Time
+	hasLostDisk  bool
+	isContinuous bool // as in witness.Node; false if the answer was relayed
 }
 
 // mergedSet holds the last answer of each node, received directly or through other nodes.
@@ -39,7 +39,7 @@ func (s *mergedSet) addAnswers(response *agentpb.GossipResponse, requestedAt tim
 	for _, relayed := range response.GetAnswers() {
 		addAnswer(relayed.GetNameHash(), answer{answeredAt: requestedAt.Add(-time.Duration(relayed.GetAgeMilliseconds()) * time.Millisecond)})
 	}
-	addAnswer(xxhash.Sum64String(response.GetNodeName()), answer{answeredAt: requestedAt, hasLostDisk: hasLostDisk, isCaughtUp: response.GetIsCaughtUp()})
+	addAnswer(xxhash.Sum64String(response.GetNodeName()), answer{answeredAt: requestedAt, hasLostDisk: hasLostDisk, isContinuous: response.GetIsCaughtUp() && !response.GetLacksGroupConfirmation()})
 }
 
 // findAnswer returns the zero answer if the node called name has given none.

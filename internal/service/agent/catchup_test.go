@@ -52,16 +52,20 @@ func TestRestartedServerCatchesUpWithALargeFleetWithoutATracker(t *testing.T) {
 	})
 }
 
-func TestSuspendedPeerDoesNotReplaceTheOrigin(t *testing.T) {
-	for _, wasSuspended := range []bool{false, true} {
+func TestOnlyAPeerThatCannotCountAsExitedReplacesTheOrigin(t *testing.T) {
+	for _, peer := range []struct{ wasSuspended, isGroupConfirmed, expected bool }{{false, true, true}, {true, true, false}, {false, false, false}} {
 		synctest.Test(t, func(t *testing.T) {
-			network := newTestNetwork(t, 1, 2, fakeSession{wasSuspended: wasSuspended})
+			session := fakeSession{wasSuspended: peer.wasSuspended, groupConfirmed: make(chan struct{})}
+			if peer.isGroupConfirmed {
+				close(session.groupConfirmed)
+			}
+			network := newTestNetwork(t, 1, 2, session)
 			peers := network.nodes["r0:1"].peers
 			origin := topology.Member{Name: "origin", Address: "r0:0", IsOrigin: true} // Another node answers there.
 			peers.setFleet(topology.NewFleet(append(slices.Clone(peers.getFleet().ListMembers()), origin), nil))
 			restarted := network.restartNode("r0:1")
 			time.Sleep(time.Hour)
-			require.Equal(t, !wasSuspended, restarted.isCaughtUp())
+			require.Equal(t, peer.expected, restarted.isCaughtUp(), "%+v", peer)
 		})
 	}
 }

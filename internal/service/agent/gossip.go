@@ -197,8 +197,9 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	// Read first: a record that arrives during catch-up must not be missing from a caught-up response.
 	response := &agentpb.GossipResponse{
 		NodeName: g.peers.selfName, IsCaughtUp: g.isCaughtUp() && !g.session.WasSuspended() && g.ledger.GetStoreError() == nil,
-		HasLostDisk:    g.hasLostDisk() || g.hasStaleDisk(),
-		EmptyNodeCount: uint32(g.session.CountEmptyNodes()), Answers: g.merged.listAnswers(request.GetMaxAnswerAgeMilliseconds()), HasAppliedPatch: offered != nil,
+		LacksGroupConfirmation: !wakeup.IsClosed(g.session.WatchGroupConfirmed()),
+		HasLostDisk:            g.hasLostDisk() || g.hasStaleDisk(),
+		EmptyNodeCount:         uint32(g.session.CountEmptyNodes()), Answers: g.merged.listAnswers(request.GetMaxAnswerAgeMilliseconds()), HasAppliedPatch: offered != nil,
 	}
 	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrOtherFleet) {
 		return nil, transport.NewStatusError(http.StatusConflict, "%v", err)

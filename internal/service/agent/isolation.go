@@ -7,12 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/support/wakeup"
 )
 
-// A running agent that has lost the trackers' leader cannot tell their outage from its own partition, behind which
-// it would miss a rollback. It switches without a grant only while most servers, or a quorum of the voters, answer.
+// A running agent that has lost the trackers' leader may be behind a partition, and miss a rollback. It switches without a grant
+// only while a quorum of the voters answers. Most servers suffice if too few trackers may be running to commit a record.
 
 const (
 	// maxAnswerAge is how long an answer counts, and answerRefreshAge when it is requested again.
@@ -28,6 +29,8 @@ const (
 // isolationDetector decides activationstate.Inputs.IsIsolated.
 type isolationDetector struct {
 	gossip *gossip
+	// hasSilentMajority is trackerclient.Session.HasSilentMajority.
+	hasSilentMajority func() bool
 	// lostAt is when the agent last had the controller, or nil while it has it.
 	lostAt atomic.Pointer[time.Time]
 	// isNeeded is set while a switch depends on the result.
@@ -35,8 +38,8 @@ type isolationDetector struct {
 	wake     wakeup.Signal
 }
 
-func newIsolationDetector(g *gossip) *isolationDetector {
-	d := &isolationDetector{gossip: g, wake: wakeup.NewSignal()}
+func newIsolationDetector(g *gossip, hasSilentMajority func() bool) *isolationDetector {
+	d := &isolationDetector{gossip: g, hasSilentMajority: hasSilentMajority, wake: wakeup.NewSignal()}
 	d.lostAt.Store(&g.startedAt)
 	return d
 }
@@ -52,35 +55,36 @@ func (d *isolationDetector) checkIsolation(hasController, hasPendingSwitch bool)
 	if wasNeeded := d.isNeeded.Swap(isNeeded); isNeeded && !wasNeeded {
 		d.wake.Notify()
 	}
-	return isNeeded && len(d.listAwaitedPeers(maxAnswerAge)) > 0
+	return isNeeded && !d.hasEnoughAnswers(d.buildPoll(maxAnswerAge))
 }
 
-// listAwaitedPeers returns the peers that have not answered within maxAge and since lostAt, or none if the others suffice.
-func (d *isolationDetector) listAwaitedPeers(maxAge time.Duration) (awaited []topology.Member) {
+// buildPoll counts only the answers within maxAge and since lostAt.
+func (d *isolationDetector) buildPoll(maxAge time.Duration) witness.Poll {
 	g, since := d.gossip, time.Now().Add(-maxAge)
 	if lostAt := d.lostAt.Load(); lostAt != nil && lostAt.After(since) {
 		since = *lostAt
 	}
-	poll, fleet, serverCount, answerCount := g.buildPoll(), g.peers.getFleet(), 0, 0
+	poll := g.buildPoll()
 	for index := range poll.Nodes {
-		node := &poll.Nodes[index]
-		if node.Name == g.peers.selfName {
+		if node := &poll.Nodes[index]; node.Name == g.peers.selfName {
 			node.HasLostRecords, node.IsContinuous = false, true
-		} else if node.HasAnswered = !g.merged.findAnswer(node.Name).answeredAt.Before(since); !node.HasAnswered {
-			if peer, isKnown := fleet.FindMember(node.Name); isKnown {
-				awaited = append(awaited, peer)
-			}
+		} else {
+			node.HasAnswered = !g.merged.findAnswer(node.Name).answeredAt.Before(since)
 		}
+	}
+	return poll
+}
+
+func (d *isolationDetector) hasEnoughAnswers(poll witness.Poll) bool {
+	serverCount, answerCount := 0, 0
+	for _, node := range poll.Nodes {
 		if !node.IsOrigin {
 			if serverCount++; node.HasAnswered {
 				answerCount++
 			}
 		}
 	}
-	if 2*answerCount > serverCount || poll.CheckQuorum() == nil {
-		return nil
-	}
-	return awaited
+	return 2*answerCount > serverCount && !d.hasSilentMajority() || poll.CheckQuorum() == nil
 }
 
 // run requests answers while they are needed, so that they precede the end of the download. It calls onChange
@@ -115,18 +119,18 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 
 // selectTargets returns the peers of one round. Some have answered already, and relay the answers of others.
 func (d *isolationDetector) selectTargets() []topology.Member {
-	awaited := d.listAwaitedPeers(answerRefreshAge)
-	if len(awaited) == 0 || !d.gossip.isCaughtUp() { // The catch-up collects answers itself.
+	poll := d.buildPoll(answerRefreshAge)
+	if d.hasEnoughAnswers(poll) || !d.gossip.isCaughtUp() { // The catch-up collects answers itself.
 		return nil
 	}
 	rackPeers, remotePeers := d.gossip.peers.listPeers()
 	if len(rackPeers)+len(remotePeers) < smallFleetSize {
 		return append(rackPeers, remotePeers...)
 	}
-	return slices.Concat(samplePeers(awaited, 1), samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, divideRandomly(sampleSize, len(rackPeers)+1)))
+	return slices.Concat(samplePeers(d.gossip.listAwaitedPeers(poll), 1), samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, divideRandomly(sampleSize, len(rackPeers)+1)))
 }
 
-// collectRequestedAnswers asks other racks on behalf of the peers that reach too few servers themselves. It returns when ctx ends.
+// collectRequestedAnswers asks other racks and the origins on behalf of the peers that reach too few voters themselves. It returns when ctx ends.
 func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
@@ -134,10 +138,14 @@ func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
 		if d.isNeeded.Load() && len(d.selectTargets()) > 0 {
 			continue // run asks them.
 		}
-		_, targets := d.gossip.peers.listPeers()
-		if len(targets) >= smallFleetSize {
+		rackPeers, targets := d.gossip.peers.listPeers()
+		origins := slices.DeleteFunc(slices.Concat(rackPeers, targets), func(peer topology.Member) bool {
+			return !peer.IsOrigin || time.Since(d.gossip.merged.findAnswer(peer.Name).answeredAt) < gossipInterval
+		})
+		if targets = slices.DeleteFunc(targets, func(peer topology.Member) bool { return peer.IsOrigin }); len(targets) >= smallFleetSize {
 			targets = samplePeers(targets, 1)
 		}
+		targets = append(targets, origins...) // A quorum of the voters needs each.
 		for _, peer := range targets {
 			exchanges.Go(func() { d.requestAnswer(ctx, peer, false) })
 		}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +21,7 @@ func TestOnlyAMinorityWithoutTheControllerIsIsolated(t *testing.T) {
 			for name, node := range network.nodes {
 				network.giveRecord(name, 1)
 				close(node.recordConfirmed)
-				detectors[name] = newIsolationDetector(node)
+				detectors[name] = newIsolationDetector(node, func() bool { return false })
 				require.False(t, detectors[name].checkIsolation(true, true))
 				require.False(t, detectors[name].checkIsolation(false, false))
 				require.True(t, detectors[name].checkIsolation(false, true))
@@ -43,23 +44,39 @@ func TestOnlyAMinorityWithoutTheControllerIsIsolated(t *testing.T) {
 	}
 }
 
-func TestMajorityBehindAPartitionIsIsolated(t *testing.T) {
-	var isIsolated bool
+// isIsolatedInChain reports whether a server of the third of five racks is isolated after a while. The
+// first has the origin, and the controller if it has a link to the second, which is the only way to the others.
+func isIsolatedInChain(t *testing.T, rackSize int, hasLink, areTrackersSilent bool) (isIsolated bool) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 3, 1, fakeSession{})
-		network.isCut = func(a, b topology.Location) bool { return (a.Rack == "r0") != (b.Rack == "r0") }
+		network, detectors := newTestNetwork(t, 5, rackSize, fakeSession{}), map[string]*isolationDetector{}
+		network.isCut = func(a, b topology.Location) bool {
+			return (a.Rack == "r0") != (b.Rack == "r0") && (!hasLink || a.Rack != "r1" && b.Rack != "r1")
+		}
+		members := slices.Clone(network.nodes["r0:0"].peers.getFleet().ListMembers())
+		members[slices.IndexFunc(members, func(member topology.Member) bool { return member.Name == "r0:0" })].IsOrigin = true
 		for name, node := range network.nodes {
+			node.peers.setFleet(topology.NewFleet(members, nil))
 			network.giveRecord(name, 1)
 			close(node.recordConfirmed)
+			detectors[name] = newIsolationDetector(node, func() bool { return areTrackersSilent })
+			rack := node.peers.getSelf().Rack
+			detectors[name].checkIsolation(rack == "r0" || rack == "r1" && hasLink, true)
 		}
-		network.giveRecord("r0:0", 2) // A command needs only an origin and this server.
-		detector := newIsolationDetector(network.nodes["r1:0"])
-		require.True(t, detector.checkIsolation(false, true))
-		network.goroutines.Go(func() { detector.run(t.Context(), func() {}) })
-		time.Sleep(fastRoundCount * fastRoundInterval)
-		isIsolated = detector.checkIsolation(false, true)
+		time.Sleep(time.Millisecond)
+		network.startAll(func(node *gossip, ctx context.Context) { detectors[node.peers.selfName].run(ctx, func() {}) })
+		time.Sleep(answerRefreshAge)
+		isIsolated = detectors["r2:0"].checkIsolation(false, true)
 	})
-	knownissue.ExpectFailure(t, "servers without hooks that are cut off with most others activate a release that a rollback has withdrawn", !isIsolated)
+	return isIsolated
+}
+
+func TestMajorityBehindAPartitionIsIsolated(t *testing.T) {
+	for _, rackSize := range []int{2, 20} {
+		require.True(t, isIsolatedInChain(t, rackSize, false, true), "the origin and one server may have confirmed a rollback")
+		require.False(t, isIsolatedInChain(t, rackSize, false, false), "trackers that have exited commit nothing")
+		require.False(t, isIsolatedInChain(t, rackSize, true, true), "a peer relays the origin's answer")
+	}
 }
 
 func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
@@ -69,7 +86,7 @@ func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
 		for name, node := range network.nodes {
 			network.giveRecord(name, 1)
 			close(node.recordConfirmed)
-			detectors[name] = newIsolationDetector(node)
+			detectors[name] = newIsolationDetector(node, func() bool { return false })
 		}
 		time.Sleep(time.Millisecond)
 		require.True(t, detectors["r0:0"].checkIsolation(false, true))
@@ -77,4 +94,13 @@ func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
 		time.Sleep(fastRoundCount * fastRoundInterval)
 		require.False(t, detectors["r0:0"].checkIsolation(false, true))
 	})
+}
+
+func TestServerThatHasYetToNoticeAPartitionIsIsolated(t *testing.T) {
+	network := newTestNetwork(t, 3, 1, fakeSession{})
+	network.isCut = func(a, b topology.Location) bool { return a != b }
+	network.giveRecord("r1:0", 1)
+	detector := newIsolationDetector(network.nodes["r1:0"], func() bool { return true })
+	require.True(t, detector.checkIsolation(false, true))
+	knownissue.ExpectFailure(t, "a server without hooks switches without any answer until its stream to the leader times out", !detector.checkIsolation(true, true))
 }

@@ -52,7 +52,7 @@ func newReconciler(n *node) *reconciler {
 	n.store.SetEvictionCheck(replicas.ConfirmEviction)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)
-	return &reconciler{store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, isolation: newIsolationDetector(n.gossip), switchers: map[string]*switcher{}}
+	return &reconciler{store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, isolation: newIsolationDetector(n.gossip, n.session.HasSilentMajority), switchers: map[string]*switcher{}}
 }
 
 // onChange requests another pass. It never blocks.

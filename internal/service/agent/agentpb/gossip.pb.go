@@ -143,9 +143,11 @@ type GossipResponse struct {
 	// The request has a patch, and the peer its base. Otherwise the caller of such a request reads only newest_digest, and calls again.
 	HasAppliedPatch bool `protobuf:"varint,60,opt,name=has_applied_patch,json=hasAppliedPatch,proto3" json:"has_applied_patch,omitempty"`
 	// Of the peer's newest record, if it lacks the base of a patch.
-	NewestDigest  []byte `protobuf:"bytes,61,opt,name=newest_digest,json=newestDigest,proto3" json:"newest_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestDigest []byte `protobuf:"bytes,61,opt,name=newest_digest,json=newestDigest,proto3" json:"newest_digest,omitempty"`
+	// No working tracker group has confirmed the peer's process, so the trackers may still take it for departed.
+	LacksGroupConfirmation bool `protobuf:"varint,62,opt,name=lacks_group_confirmation,json=lacksGroupConfirmation,proto3" json:"lacks_group_confirmation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -248,6 +250,13 @@ func (x *GossipResponse) GetNewestDigest() []byte {
 	return nil
 }
 
+func (x *GossipResponse) GetLacksGroupConfirmation() bool {
+	if x != nil {
+		return x.LacksGroupConfirmation
+	}
+	return false
+}
+
 // Answer says when the records of a node were merged.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +325,7 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\x12*\n" +
 	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01\x12,\n" +
 	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswersB\x11\n" +
-	"\x0f_members_digest\"\xbb\x03\n" +
+	"\x0f_members_digest\"\xf5\x03\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -328,7 +337,8 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\aanswers\x18\b \x03(\v2\x1b.rackswarm.gossip.v1.AnswerR\aanswers\x12(\n" +
 	"\x10empty_node_count\x18\t \x01(\rR\x0eemptyNodeCount\x12*\n" +
 	"\x11has_applied_patch\x18< \x01(\bR\x0fhasAppliedPatch\x12#\n" +
-	"\rnewest_digest\x18= \x01(\fR\fnewestDigestJ\x04\b\x06\x10\a\"P\n" +
+	"\rnewest_digest\x18= \x01(\fR\fnewestDigest\x128\n" +
+	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmationJ\x04\b\x06\x10\a\"P\n" +
 	"\x06Answer\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12)\n" +
 	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMillisecondsB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
