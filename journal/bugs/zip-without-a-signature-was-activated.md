@@ -8,6 +8,6 @@
 
 **Fix.** A header that the directory names must be valid. A member named `.npz` or `.zip` must not start with zeros, and one named `.npz` must not be empty.
 
-**Cost and limits.** Within a compressed stream no directory is read, so a member with a damaged signature is still skipped there.
+**Cost and limits.** Within a compressed stream, the headers are counted against the end record. That is omitted for an archive with a comment, encryption or a rare method.
 
 **Tests.** `TestZipMemberWithADamagedHeaderIsRefused`, `TestStoredZipArchiveInAZipArchiveIsComparedWithItsChecksums`.

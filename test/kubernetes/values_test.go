@@ -40,6 +40,7 @@ func TestChartKeepsTheNodeAboveTheEvictionThresholdOfTheKubelet(t *testing.T) {
 	requirePrograms(t, "helm")
 	c := newCluster(t)
 	require.Equal(t, 1, strings.Count(c.runHelm("template").RequireSuccess(t).Stdout, "--reserve-space=20%"))
+	require.Contains(t, c.runHelm("template", `--set-json=agent.extraArgs=["--activation-hook=reload --reserve-space 1GiB"]`).RequireSuccess(t).Stdout, "--reserve-space=20%")
 	for _, args := range []string{`["--reserve-space=1GiB"]`, `["--reserve-space", "1GiB"]`} {
 		require.NotContains(t, c.runHelm("template", "--set-json=agent.extraArgs="+args).RequireSuccess(t).Stdout, "--reserve-space=20%")
 	}

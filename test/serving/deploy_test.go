@@ -3,6 +3,7 @@ package serving
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -154,4 +155,19 @@ func TestExampleRefusesTheAddressOfAnotherServer(t *testing.T) {
 	defer other.Close()
 	options := e2e.StartOptions{BinaryPath: "../../packaging/examples/restart-llama", Environment: []string{"RACKSWARM_RELEASE_PATH=" + t.TempDir()}}
 	e2e.StartWith(t, options, filepath.Join(t.TempDir(), "pid"), other.Listener.Addr().String()).Wait().RequireFailure(t, 1, "has not started")
+}
+
+func TestExampleWaitsForTheSocketOfTheServerThatItHasStopped(t *testing.T) {
+	requirePrograms(t, "curl", "flock", "setsid")
+	directory := t.TempDir()
+	pidPath := filepath.Join(directory, "pid")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "llama-server"), []byte("#!/bin/sh\necho started\n"), 0o700))
+	e2e.StartWith(t, e2e.StartOptions{BinaryPath: "/bin/sh"}, "-c", `exec 9>>"$0"; flock 9; echo $$ >&9; echo locked >&2; exec sleep 600`, pidPath).WaitForStderr("locked")
+	// The socket outlasts the lock by one request.
+	exiting := httptest.NewUnstartedServer(nil)
+	exiting.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { exiting.Listener.Close() })
+	exiting.Start()
+	defer exiting.Close()
+	options := e2e.StartOptions{BinaryPath: "../../packaging/examples/restart-llama", Environment: []string{"RACKSWARM_RELEASE_PATH=" + directory, "PATH=" + directory + ":" + os.Getenv("PATH")}}
+	e2e.StartWith(t, options, pidPath, exiting.Listener.Addr().String()).Wait().RequireFailure(t, 1, "llama-server has exited: started")
 }

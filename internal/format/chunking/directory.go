@@ -59,7 +59,7 @@ func (d directoryTree) listEntries(ctx context.Context, listing *Listing) error 
 			return fmt.Errorf("source %q is a special file (%s), expected a directory or a regular file", string(d), describeFileType(info.Mode()))
 		}
 		walk := d.startWalk(listing, restartTimeout)
-		if err := walk.checkEnclosingCheckpoints(listing.Location); err != nil {
+		if err := walk.checkEnclosingCheckpoints(walk.resolvedRoot); err != nil {
 			return err
 		}
 		if err := walk.addDirectory(ctx, "", listAncestors(string(d)), false); err != nil {
@@ -81,7 +81,13 @@ func makePathAbsolute(filePath string) string {
 // startWalk sets the Location of listing to d.
 func (d directoryTree) startWalk(listing *Listing, restartTimeout func()) *directoryWalk {
 	listing.Location, _ = filepath.EvalSymlinks(makePathAbsolute(string(d)))
-	return &directoryWalk{Listing: listing, root: d, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageTraits{}, isCheckedDirectory: map[string]bool{}}
+	resolvedRoot := listing.Location
+	if resolvedRoot == "" { // The user cannot search a directory above the working directory.
+		resolvedRoot, _ = filepath.EvalSymlinks(string(d))
+	}
+	return &directoryWalk{
+		Listing: listing, root: d, resolvedRoot: resolvedRoot, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageTraits{}, isCheckedDirectory: map[string]bool{},
+	}
 }
 
 // listSingleFile lists d, which is a regular file, as the only entry of its directory.
@@ -90,7 +96,7 @@ func (d directoryTree) listSingleFile(ctx context.Context, listing *Listing) err
 	parent := directoryTree(directory + ".")
 	listing.tree = singleFileTree{d, parent}
 	walk := parent.startWalk(listing, func() {})
-	if err := walk.checkEnclosingCheckpoints(filepath.Join(listing.Location, name)); err != nil {
+	if err := walk.checkEnclosingCheckpoints(filepath.Join(walk.resolvedRoot, name)); err != nil {
 		return err
 	}
 	if err := walk.addEntry(ctx, parent.statEntry(name, isSymbolicLink(string(d))), nil, false); err != nil {
@@ -150,6 +156,7 @@ type directoryWalk struct {
 	*Listing
 
 	root            directoryTree
+	resolvedRoot    string // root without symbolic links
 	restartTimeout  func()
 	storageByDevice map[uint64]storageTraits
 	// isCheckedDirectory has the directories that checkEnclosingCheckpoints has examined.
@@ -259,7 +266,7 @@ func (w *directoryWalk) addSymlink(entry directoryEntry) error {
 	if err != nil {
 		return err
 	}
-	return w.checkEnclosingCheckpoints(filepath.Clean(makePathAbsolute(targetPath)))
+	return w.checkEnclosingCheckpoints(targetPath)
 }
 
 // statUncached is os.Stat after a refresh of the mount's attribute cache, which hides the writes of other machines.

@@ -31,22 +31,36 @@ const (
 	maxOrbaxMetadataSize = 1 << 20
 )
 
-// checkEnclosingCheckpoints refuses absolutePath if a directory above it is an uncommitted Orbax checkpoint, whose metadata no listing has.
-func (w *directoryWalk) checkEnclosingCheckpoints(absolutePath string) error {
+// checkEnclosingCheckpoints refuses resolvedPath if a directory above it is an uncommitted Orbax checkpoint, whose metadata no listing has.
+// resolvedPath has no symbolic link.
+func (w *directoryWalk) checkEnclosingCheckpoints(resolvedPath string) error {
 	if w.options.AllowsIncomplete {
 		return nil
 	}
-	for directory := filepath.Dir(absolutePath); !w.isCheckedDirectory[directory] && filepath.IsAbs(directory); directory = filepath.Dir(directory) {
+	for directory := findParent(resolvedPath); directory != "" && !w.isCheckedDirectory[directory]; directory = findParent(directory) {
 		w.isCheckedDirectory[directory] = true
 		isUncommitted, err := isUncommittedCheckpoint(directory)
 		if err != nil {
 			return err
 		}
 		if isUncommitted {
-			return fmt.Errorf("%w: %q %s", ErrIncomplete, absolutePath, checkpointDefect)
+			return fmt.Errorf("%w: %q %s", ErrIncomplete, resolvedPath, checkpointDefect)
 		}
 	}
 	return nil
+}
+
+// findParent returns the directory above resolvedPath. Above the working directory, it returns "" at the root, or where the user cannot search.
+func findParent(resolvedPath string) string {
+	parent := filepath.Join(resolvedPath, "..")
+	if filepath.Base(parent) != ".." {
+		return parent
+	}
+	info, err := os.Stat(resolvedPath)
+	if parentInfo, parentErr := os.Stat(parent); err != nil || parentErr != nil || os.SameFile(info, parentInfo) {
+		return ""
+	}
+	return parent
 }
 
 // checkExcludedMetadata refuses the directory at relativePath, which has entries, if it is an uncommitted Orbax checkpoint whose metadata is excluded.
@@ -55,7 +69,7 @@ func (w *directoryWalk) checkExcludedMetadata(relativePath string, entries []fs.
 	if !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == orbaxMetadataName }) || findPattern(w.options.Excludes, metadataPath, false) < 0 {
 		return nil
 	}
-	return w.checkEnclosingCheckpoints(filepath.Join(w.Location, metadataPath))
+	return w.checkEnclosingCheckpoints(filepath.Join(w.resolvedRoot, metadataPath))
 }
 
 func isUncommittedCheckpoint(directory string) (bool, error) {

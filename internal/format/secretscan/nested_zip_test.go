@@ -102,6 +102,11 @@ func TestZipArchiveInACompressedStreamIsComparedWithItsChecksums(t *testing.T) {
 				require.False(t, inspect("weights.npz", inner), "%s in %s, %d bytes", format, nesting, size)
 				require.False(t, inspect("weights.zip.001", inner[:size/2]), "volume of %s in %s, %d bytes", format, nesting, size)
 				require.True(t, inspect("weights.npz", make([]byte, size)), "zeros in %s, %d bytes", nesting, size)
+				if headerOffset := bytes.Index(inner, []byte("weights.npy")) - binary.Size(localHeader{}); headerOffset > 0 {
+					withoutHeader := bytes.Clone(inner)
+					withoutHeader[headerOffset] ^= 1
+					require.True(t, inspect("weights.pt", withoutHeader), "header of %s in %s, %d bytes", format, nesting, size)
+				}
 				inner[len(inner)-size/2] ^= 1
 				require.True(t, inspect("weights.pt", inner), "damaged %s in %s, %d bytes", format, nesting, size)
 			}

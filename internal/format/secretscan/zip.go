@@ -105,11 +105,14 @@ func (a *archiveSearch) searchZipStream(where location, stream *bufio.Reader, is
 	const maxDescriptorSize = 24
 	// The zero bytes of Version and Method tell a header from tensor data that has the magic number.
 	isHeader := func(data []byte, _ uint32) bool { return data[5] == 0 && data[9] == 0 && data[4] < 64 }
-	for a.ctx.Err() == nil {
-		skippedBytes, _ := io.Copy(io.Discard, &delimitedReader{stream: stream, magic: zipMagic, isDelimiter: isHeader})
+	for headerCount, areAllCounted := 0, isArchive; a.ctx.Err() == nil; headerCount++ {
+		var end endRecordWriter
+		skippedBytes, _ := io.Copy(&end, &delimitedReader{stream: stream, magic: zipMagic, isDelimiter: isHeader})
 		isArchive = isArchive && skippedBytes <= maxDescriptorSize
 		var header localHeader
-		if binary.Read(stream, binary.LittleEndian, &header) != nil {
+		if binary.Read(io.TeeReader(stream, &end), binary.LittleEndian, &header) != nil {
+			// A member has lost the signature of its header.
+			a.hasDamagedMember = a.hasDamagedMember || areAllCounted && len(where) > 1 && headerCount < end.getMemberCount()
 			return
 		}
 		name, _ := stream.Peek(int(header.NameLength))
@@ -134,6 +137,8 @@ func (a *archiveSearch) searchZipStream(where location, stream *bufio.Reader, is
 		// The stored members of a file itself are compared as they are uploaded.
 		if !isArchive || storedSize == 0 || header.Flags&encryptionFlag != 0 || header.Method != zip.Deflate && (header.Method != zip.Store || len(where) == 1) {
 			a.searchZipMember(member, header.Flags, header.Method, content)
+			// The search of any other member may have consumed the next header.
+			areAllCounted = areAllCounted && header.Flags&encryptionFlag == 0 && (header.Method == zip.Store || header.Method == zip.Deflate && storedSize != 0)
 			continue
 		}
 		verified := &checksumReader{source: content}
@@ -142,6 +147,7 @@ func (a *archiveSearch) searchZipStream(where location, stream *bufio.Reader, is
 		}
 		a.searchStream(member, verified)
 		isDamaged, isTruncated := verifyStreamedMember(header, storedSize, verified, stream)
+		areAllCounted = areAllCounted && (storedSize >= 0 || header.Flags&descriptorFlag != 0 && hasDescriptorMagic(stream))
 		a.hasDamagedMember = a.hasDamagedMember || isDamaged || isTruncated && len(where) > 1 && where.isWholeZipName()
 	}
 }

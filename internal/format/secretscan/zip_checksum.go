@@ -116,3 +116,27 @@ func verifyStreamedMember(header localHeader, storedSize int64, content *checksu
 	}
 	return expected != 0 && content.sum != expected, false // PyTorch can omit the checksum.
 }
+
+func hasDescriptorMagic(stream *bufio.Reader) bool {
+	following, _ := stream.Peek(len(descriptorMagic))
+	return string(following) == descriptorMagic
+}
+
+// endRecordWriter keeps the last endRecordSize bytes, which are the end record of an archive without a comment.
+type endRecordWriter []byte
+
+const endRecordMagic, endRecordSize = "PK\x05\x06", 22
+
+func (w *endRecordWriter) Write(data []byte) (int, error) {
+	*w = append(*w, data[max(0, len(data)-endRecordSize):]...)
+	*w = (*w)[max(0, len(*w)-endRecordSize):]
+	return len(data), nil
+}
+
+// getMemberCount returns the number that the end record states, or 0 if there is none.
+func (w *endRecordWriter) getMemberCount() int {
+	if len(*w) < endRecordSize || !bytes.HasPrefix(*w, []byte(endRecordMagic)) || binary.LittleEndian.Uint16((*w)[10:]) == math.MaxUint16 { // ZIP64
+		return 0
+	}
+	return int(binary.LittleEndian.Uint16((*w)[10:]))
+}

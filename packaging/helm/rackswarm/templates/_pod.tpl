@@ -32,7 +32,7 @@ securityContext: {{ mergeOverwrite $restricted (.SecurityContext | default dict)
 - --node-name=$(NODE_NAME)
 - {{ printf "--channel=%s" (join "," .Values.agent.channels) | quote }}
 {{- /* By default, a kubelet evicts pods below 10% of nodefs and 15% of imagefs. */}}
-{{- if not (regexMatch "(^| )--reserve-space(=| |$)" (join " " .Values.agent.extraArgs)) }}
+{{- if not (regexMatch "(^|\x00)--reserve-space(=|\x00|$)" (join "\x00" .Values.agent.extraArgs)) }}
 - --reserve-space=20%
 {{- end }}
 {{- if .Values.agent.ephemeral }}
