@@ -18,6 +18,6 @@
 
 **Not chosen.** Suspending for every empty server after any restart of the trackers. A restart looks like a restore, and a first `publish` like lost state, so plain use would need `clear-halt`.
 
-**Its cost and limits.** Each server writes its activation history when a halt's failures change, and its report grows by about 50 bytes for each. The copy holds about 70 failures. A halt is still lost with the disks of all trackers, of the failed servers, and of every server that has received the copy, since no node then has evidence. Agents of `57610f4` store no copy.
+**Its cost and limits.** Each server writes its activation history when a halt's failures change, and its report grows by about 50 bytes for each. The copy holds about 70 failures, which keep a plan halted whatever it tolerates. A halt is still lost with the disks of all trackers, of the failed servers, and of every server that has received the copy, since no node then has evidence. Agents of `57610f4` store no copy.
 
 **Its tests.** `TestHaltOfAFirstReleaseOutlastsLostDisks`, `TestHaltOutlastsRestoredTrackersAndEmptiedServers`, `TestHaltOutlastsRemovedServersAndRepeatedLossesOfTheTrackers`, `TestOutdatedBackupRestoresNoFailure`, and with real processes `TestHaltOfAFirstReleaseOutlastsTheDisksOfTheTrackerAndTheFailedServer`.

@@ -12,4 +12,4 @@
 
 **Cost and limits.** A leader that has not seen a server join takes it for a replacement if it has no release at its grant, except in a channel's first release.
 
-**Tests.** `TestPlanFailsOnTheReplacementsOfItsStep`, `TestPlanFailsOnEarlyReplacementsAfterAChangeOfLeader`.
+**Tests.** `TestPlanFailsOnTheReplacementsOfItsStep`, `TestPlanFailsOnEarlyReplacementsAfterAChangeOfLeader`, `TestPlanFailsOnTheSecondReplacementOfItsOnlyServer`.

@@ -103,3 +103,18 @@ func TestOutdatedBackupRestoresNoFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredTrackersSuspectTheFirstServerOfALaterStep(t *testing.T) {
+	for _, delay := range []time.Duration{0, 12 * time.Second, 2 * rollout.LossTimeout} {
+		w := newWorld(t, 1, nil, 1, 3, 3)
+		w.defects["v2"] = defect{kind: defectKillsHost, serverName: "r1-0,r1-1,r1-2"}
+		w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}, {{Rack: "r1"}}}, BakeDuration: 20 * time.Second})
+		backups := w.backUpTrackers()
+		w.waitUntil("the crash", func() bool { return slices.ContainsFunc(w.servers, func(each *server) bool { return each.isDown }) })
+		clear(w.defects)
+		w.runFor(delay)
+		w.restartTrackers(backups)
+		w.runFor(quiescenceTime)
+		require.Len(t, w.attempts["v2"], 2, "restore after %s", delay)
+	}
+}

@@ -93,3 +93,48 @@ func TestScaleInBesideAToleratedFailureStallsNoPlanAfterAChangeOfLeader(t *testi
 		}
 	}
 }
+
+func TestScaleOutEndsNoHaltOfAPlan(t *testing.T) {
+	for name, test := range map[string]struct {
+		rackSizes []int
+		plan      record.Plan
+	}{"percentage": {[]int{3, 6}, record.Plan{MaxFailurePercent: 10}}, "most of a step": {[]int{1, 2}, record.Plan{MaxFailureCount: 1}}} {
+		t.Run(name, func(t *testing.T) {
+			runWithTrackerFaults(t, test.rackSizes, func(t *testing.T, w *world, injectFault func()) {
+				t.Helper()
+				test.plan.Steps, test.plan.BakeDuration, w.defects["v2"] = newRackPlan().Steps, 10*time.Second, defect{kind: defectFailsHook, serverName: "r0-0"}
+				w.requireCommit(record.ActionDeploy, w.deployRelease("v2", test.plan))
+				w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+				w.runFor(10 * time.Second)
+				attemptedNames := w.listAttemptedNames("v2")
+				w.addServer("r0", 9, nil)
+				w.runFor(10 * time.Second)
+				injectFault()
+				w.runFor(time.Minute)
+				w.requireCommit(record.ActionRetryHook, retryHooks) // It fails again.
+				w.runFor(time.Minute)
+				require.True(t, w.findRollout("v2").IsHalted())
+				require.Equal(t, attemptedNames, w.listAttemptedNames("v2"))
+				clear(w.defects)
+				w.requireCommit(record.ActionRetryHook, retryHooks)
+				w.requireSuccess("v2")
+			})
+		})
+	}
+}
+
+func TestPlanFailsOnTheSecondReplacementOfItsOnlyServer(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 1, 2), newRackPlan()
+	plan.MaxFailureCount = 1
+	w.deployUntilBaking(plan)
+	current := w.servers[0]
+	for index := range 2 {
+		current.isEphemeral = true
+		current.stopProcess()
+		w.runFor(2 * time.Second)
+		current = w.addServer("r0", 1+index, nil)
+		w.runFor(20 * time.Second)
+	}
+	current.servedName = ""
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+}

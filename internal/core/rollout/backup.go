@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -16,10 +17,10 @@ const (
 	restoredCause = "failed before the trackers lost their state"
 )
 
-// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel. Every server
-// stores and reports a copy, so that a halt outlasts the disks of the trackers and of the failed servers.
+// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel, and the step
+// of its plan. Every server stores and reports a copy, so that a halt outlasts the disks of the trackers and of the failed servers.
 //
-// Within one epoch, failures are only added. The end of any starts the next epoch, so no earlier copy restores it.
+// Within one epoch, failures and steps are only added. The end of a failure or a plan starts the next epoch, so no earlier copy restores it.
 type FailureBackup string
 
 // decode returns an empty message if b is invalid.
@@ -36,31 +37,28 @@ func (b FailureBackup) supersedes(other FailureBackup) bool {
 	return other == "" || other == b || isBackupSuperseded(other.decode(), b.decode())
 }
 
-// isBackupSuperseded reports whether own has a later epoch than other, or its epoch and all of its failures.
+// isBackupSuperseded reports whether own has a later epoch than other, or its epoch, its step and all of its failures.
 func isBackupSuperseded(other, own *trackerpb.FailureBackup) bool {
 	if own.GetEpoch() != other.GetEpoch() {
 		return own.GetEpoch() > other.GetEpoch()
 	}
-	type failureKey struct {
-		position record.Position
-		nodeName string
-	}
-	isMissing := map[failureKey]bool{}
-	for _, backup := range []*trackerpb.FailureBackup{other, own} {
-		for _, rollout := range backup.GetRollouts() {
-			for _, entry := range rollout.GetEntries() {
-				if key := (failureKey{record.DecodePosition(rollout.GetPosition()), entry.GetNodeName()}); backup == own {
-					delete(isMissing, key)
-				} else {
-					isMissing[key] = true
-				}
+	for _, rollout := range other.GetRollouts() {
+		index := slices.IndexFunc(own.GetRollouts(), func(known *trackerpb.RolloutChange) bool {
+			return proto.Equal(known.GetPosition(), rollout.GetPosition())
+		})
+		if index < 0 || own.GetRollouts()[index].GetStepIndex() < rollout.GetStepIndex() {
+			return false
+		}
+		for _, entry := range rollout.GetEntries() {
+			if !slices.ContainsFunc(own.GetRollouts()[index].GetEntries(), func(known *trackerpb.RolloutEntry) bool { return known.GetNodeName() == entry.GetNodeName() }) {
+				return false
 			}
 		}
 	}
-	return len(isMissing) == 0
+	return true
 }
 
-// restoreFailures adds the failures that only the servers' copies have. It returns the backups of the highest
+// restoreFailures adds the failures and the step that only the servers' copies have. It returns the backups of the highest
 // epoch among those and Channel.FailureBackup, and so at least one. Unless the trackers have lost state, it changes nothing.
 func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 	own := p.FailureBackup.decode()
@@ -92,6 +90,8 @@ func (p *pass) restoreEntries(encoded *trackerpb.RolloutChange) {
 	if rollout == nil || rollout.Result != ResultNone {
 		return
 	}
+	p.restoreReachedStep(rollout, int(encoded.GetStepIndex()))
+	rollout.HaltingCount = cmp.Or(rollout.HaltingCount, min(int(encoded.GetHaltingCount()), len(encoded.GetEntries())))
 	for _, encodedEntry := range encoded.GetEntries() {
 		name, entry := encodedEntry.GetNodeName(), decodeEntry(encodedEntry)
 		if entry.Presence != PresenceLost || entry.Cause != "" {
@@ -105,11 +105,27 @@ func (p *pass) restoreEntries(encoded *trackerpb.RolloutChange) {
 	}
 }
 
+// restoreReachedStep advances the plan of rollout to stepIndex. An earlier cluster may have granted each unreachable server up to that step.
+func (p *pass) restoreReachedStep(rollout *Rollout, stepIndex int) {
+	plan := findPlan(p.channel, rollout.Position)
+	if plan == nil || stepIndex <= rollout.StepIndex || stepIndex > len(plan.Steps) || rollout.IsHalted() {
+		return
+	}
+	rollout.StepIndex, rollout.IsBaking = stepIndex, false
+	for _, server := range p.servers {
+		if !server.IsReachable && !server.hasPassed(rollout.Position) && rollout.Entries[server.Name].Phase <= PhaseAbsent && plan.FindStepIndex(server.Member) <= stepIndex {
+			entry := p.newEntry(rollout, server)
+			entry.Phase = PhaseUnknown
+			rollout.Entries[server.Name] = entry
+		}
+	}
+}
+
 // updateFailureBackup derives Channel.FailureBackup. previous is the result of restoreFailures.
 func (p *pass) updateFailureBackup(previous []*trackerpb.FailureBackup) {
 	next := &trackerpb.FailureBackup{Epoch: previous[0].GetEpoch()}
 	for _, rollout := range slices.Backward(p.Rollouts) {
-		if rollout.Result == ResultNone && rollout.HasHalt() {
+		if rollout.Result == ResultNone && (rollout.HasHalt() || rollout.StepIndex > 0 && findPlan(p.channel, rollout.Position) != nil) {
 			p.backUpFailures(next, rollout)
 		}
 	}
@@ -120,12 +136,12 @@ func (p *pass) updateFailureBackup(previous []*trackerpb.FailureBackup) {
 	p.FailureBackup = FailureBackup(encoded)
 }
 
-// backUpFailures adds the definite failures of rollout to backup, up to MaxFailureBackupSize.
+// backUpFailures adds the step of rollout to backup, and during a halt its definite failures, up to MaxFailureBackupSize.
 func (p *pass) backUpFailures(backup *trackerpb.FailureBackup, rollout *Rollout) {
 	const maxOverhead = 96 // of the positions, the length prefixes and a larger epoch
-	encoded := &trackerpb.RolloutChange{Position: record.EncodeOptionalPosition(rollout.Position)}
+	encoded := &trackerpb.RolloutChange{Position: record.EncodeOptionalPosition(rollout.Position), StepIndex: uint32(rollout.StepIndex), HaltingCount: uint32(rollout.HaltingCount)}
 	for _, failure := range p.listFailures(p.fleet, p.name, rollout) {
-		if !failure.IsDefinite() {
+		if !failure.IsDefinite() || !rollout.HasHalt() {
 			continue
 		}
 		entry := encodeEntry(failure.NodeName, failure.Entry)
@@ -137,7 +153,7 @@ func (p *pass) backUpFailures(backup *trackerpb.FailureBackup, rollout *Rollout)
 		}
 		encoded.Entries = append(encoded.Entries, entry)
 	}
-	if len(encoded.GetEntries()) > 0 {
+	if len(encoded.GetEntries()) > 0 || rollout.StepIndex > 0 {
 		backup.HaltClearedPosition, backup.Rollouts = record.EncodeOptionalPosition(p.HaltClearedPosition), append(backup.Rollouts, encoded)
 	}
 }

@@ -59,6 +59,7 @@ func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange
 			StepIndex: uint32(rollout.StepIndex), IsBaking: rollout.IsBaking, Halt: uint32(rollout.Halt),
 			InheritsFailures: rollout.InheritsFailures, PredatesCluster: rollout.PredatesCluster, LacksHistory: rollout.LacksHistory, MissingCount: uint32(rollout.MissingCount),
 			HaltClearedPosition: record.EncodeOptionalPosition(rollout.HaltClearedPosition), ToleratedCount: uint32(rollout.ToleratedCount), PredatesController: rollout.PredatesController,
+			HaltingCount: uint32(rollout.HaltingCount),
 		}
 		for _, location := range slices.SortedFunc(maps.Keys(rollout.RackHalts), topology.Location.Compare) {
 			encoded.RackHalts = append(encoded.RackHalts, &trackerpb.RackHalt{Site: location.Site, Rack: location.Rack, Halt: uint32(rollout.RackHalts[location])})
@@ -146,6 +147,7 @@ func (c *Channel) applyRolloutChange(previous Channel, change *trackerpb.Rollout
 	rollout.Halt, rollout.InheritsFailures, rollout.PredatesCluster = Halt(change.GetHalt()), change.GetInheritsFailures(), change.GetPredatesCluster()
 	rollout.HaltClearedPosition, rollout.LacksHistory, rollout.MissingCount = record.DecodePosition(change.GetHaltClearedPosition()), change.GetLacksHistory(), int(change.GetMissingCount())
 	rollout.ToleratedCount, rollout.PredatesController = int(change.GetToleratedCount()), change.GetPredatesController()
+	rollout.HaltingCount = int(change.GetHaltingCount())
 	for _, halt := range change.GetRackHalts() {
 		rollout.setRackHalt(topology.Location{Site: halt.GetSite(), Rack: halt.GetRack()}, Halt(halt.GetHalt()))
 	}

@@ -93,6 +93,9 @@ func (p *pass) updateHalts() {
 			continue
 		}
 		failures := slices.DeleteFunc(p.listFailures(p.fleet, p.name, rollout), func(failure Failure) bool { return p.awaitsStep(rollout, failure) })
+		if len(failures) < rollout.HaltingCount {
+			rollout.HaltingCount = 0
+		}
 		if len(failures) > 0 {
 			p.applyHalt(rollout, HaltSuspended, failures)
 		}
@@ -137,6 +140,9 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 	if isPlanned && plan != nil && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) {
 		rollout.Halt = halt
 	}
+	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone && rollout.HaltingCount == 0 {
+		rollout.HaltingCount = len(failures)
+	}
 }
 
 // exceedsFleetLimit reports whether failures stop a rollout without a plan in every rack.
@@ -158,11 +164,11 @@ func (p *pass) exceedsFleetLimit(rollout *Rollout, failures []Failure) bool {
 	return maxCount > 0 && len(racks) >= max(maxCount, 2)
 }
 
-// exceedsPlanLimit reports whether failures are more than the plan of rollout tolerates, or are
+// exceedsPlanLimit reports whether failures are more than the plan of rollout tolerates, have halted it before, or are
 // most of its current step, or of the servers that this step adds to the earlier ones.
 func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 	plan := p.channel.GetPlan()
-	if len(failures) > rollout.ToleratedCount {
+	if len(failures) > rollout.ToleratedCount || rollout.HaltingCount > 0 && len(failures) >= rollout.HaltingCount {
 		return true
 	}
 	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.

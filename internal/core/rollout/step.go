@@ -242,7 +242,7 @@ func (p *pass) hasJoinedSinceSelection(server *Server) bool {
 
 // markSucceeded drops the failures that the release has overcome. The rest of an observation matters only to CountSilentServers.
 func (p *pass) markSucceeded(rollout *Rollout, lastStepIndex int) {
-	rollout.Result, rollout.StepIndex, rollout.IsBaking = ResultSucceeded, lastStepIndex, false
+	rollout.Result, rollout.StepIndex, rollout.IsBaking, rollout.HaltingCount = ResultSucceeded, lastStepIndex, false, 0
 	for _, source := range p.listSources(rollout)[1:] {
 		clear(source.Entries)
 	}

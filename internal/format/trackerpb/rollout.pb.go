@@ -441,6 +441,7 @@ type RolloutChange struct {
 	MissingCount        uint32                 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	ToleratedCount      uint32                 `protobuf:"varint,14,opt,name=tolerated_count,json=toleratedCount,proto3" json:"tolerated_count,omitempty"`
 	PredatesController  bool                   `protobuf:"varint,15,opt,name=predates_controller,json=predatesController,proto3" json:"predates_controller,omitempty"`
+	HaltingCount        uint32                 `protobuf:"varint,16,opt,name=halting_count,json=haltingCount,proto3" json:"halting_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -578,6 +579,13 @@ func (x *RolloutChange) GetPredatesController() bool {
 		return x.PredatesController
 	}
 	return false
+}
+
+func (x *RolloutChange) GetHaltingCount() uint32 {
+	if x != nil {
+		return x.HaltingCount
+	}
+	return 0
 }
 
 // LoadedPosition is the last successful activation of a server, if no RolloutEntry shows it.
@@ -729,14 +737,14 @@ func (x *ChannelChange) GetFailureBackup() []byte {
 	return nil
 }
 
-// FailureBackup has the definite failures behind the halts of a channel. Every server stores and reports a copy.
+// FailureBackup has the definite failures behind the halts of a channel, and the step of its plan. Every server stores and reports a copy.
 type FailureBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Grows whenever a failure leaves the backup.
+	// Grows whenever a failure or a plan leaves the backup.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A later clear-halt ends the failures.
 	HaltClearedPosition *recordpb.Position `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
-	// Each has only its position and its entries. An entry's cause is empty or "-".
+	// Each has only its position, step_index, halting_count and entries. An entry's cause is empty or "-".
 	Rollouts      []*RolloutChange `protobuf:"bytes,3,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1147,7 +1155,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xa1\x05\n" +
+	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xc6\x05\n" +
 	"\rRolloutChange\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12\x16\n" +
@@ -1166,7 +1174,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\rlacks_history\x18\f \x01(\bR\flacksHistory\x12#\n" +
 	"\rmissing_count\x18\r \x01(\rR\fmissingCount\x12'\n" +
 	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\x12/\n" +
-	"\x13predates_controller\x18\x0f \x01(\bR\x12predatesController\"h\n" +
+	"\x13predates_controller\x18\x0f \x01(\bR\x12predatesController\x12#\n" +
+	"\rhalting_count\x18\x10 \x01(\rR\fhaltingCount\"h\n" +
 	"\x0eLoadedPosition\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xcb\x03\n" +
