@@ -76,5 +76,5 @@ A rollback took 0.1 to 0.4 s during the download or deletion of 100,000 files.
 - A key beyond the searched part of an archive, or in encrypted content, is not found. In a base release, only exact copies of the operator's and the shared node's key files are.
 - Truncation is not detected in compressed archives, whisper.cpp's ggml files or pre-ZIP PyTorch files.
 - The minute of finding 14 also delays a rollout if two healthy agents are restarted just after their hooks, while their rack peers still wait.
-- Once, with three undialable agents in one site, another site had no manifest after 12 s. A repetition finished in 5 s, and the cause was not found.
+- Once, with three undialable agents in one site, another site had no manifest after 12 s. A repetition finished in 5 s, and the cause was not found. In 16 later rollouts, with dropped or refused connections to the three agents of either site, the other site had the release within 2.3 s.
 - No real Triton, disk quota, NFS or device-mapper target was tried.

@@ -12,4 +12,7 @@
 
 **Wrong guess.** Requests inside a rack that were repeated around a starved peer. The trace had none.
 
+**Beside a slow peer, two promises conflict.** In `TestServerThatJoinsASlowRackPeerImportsOneCopy`, 0.37 copies have entered the rack, and only a server with 5% of the uplink's rate holds them. To stay within 1.15 copies, the joining server would have to take 0.22 from it, which needs 4.4 floors.
+The scheduler imports those pieces again, since a slow peer must not stall a healthy one, and the rack receives 1.35 copies (simulated). That test stays an expected failure.
+
 **Test.** `TestLateServerImportsNothingThatItsRackPeerHolds` failed before the fix.

@@ -30,6 +30,6 @@ The variants were compared on many of those seeds, so the gain may be overstated
 | Transit after three failed trials | Seed 1088 took 5.4 floors instead of 9.4, with 7.3 copies instead of 4.9 |
 | A trial starts with the source of the last lease | No clear gain |
 
-**What remains.** A trial draws its sources at random, so where nearly all are degraded it fails, and its backoff grows to 2 minutes: seed 1088 takes 9.4 floors. Direct imports of different racks are still not coordinated, and bring up to 7.8 copies into a site.
+**What remains** is described with [a later fix](trials-forgot-working-sources.md).
 
-**Tests.** `TestHealthyServerAmongMixedDegradationsIsNearItsFloor`, whose seeds 1104 and 1150 failed before. Three of its seeds, and `TestDirectImportsAmongDegradedPeersEnterASiteOnce`, are expected failures with upper bounds.
+**Tests.** `TestHealthyServerAmongMixedDegradationsIsNearItsFloor`, whose seeds 1104 and 1150 failed before. Two of its seeds, and `TestDirectImportsAmongDegradedPeersEnterASiteOnce`, are expected failures with upper bounds.

@@ -72,7 +72,9 @@ func TestHealthyServersFinishAmongGeneratedDegradations(t *testing.T) {
 func TestHealthyServerAmongMixedDegradationsIsNearItsFloor(t *testing.T) {
 	const expectedFloors = 3.0
 	// Each seed has missed expectedFloors. Those with a higher limit still do.
-	for seed, maxFloors := range map[uint64]float64{50: 3, 78: 4, 115: 3, 140: 4.7, 197: 3, 294: 3, 1088: 10, 1104: 3, 1150: 3, 1216: 3} {
+	for seed, maxFloors := range map[uint64]float64{
+		50: 3, 78: 3, 115: 3, 140: 3, 197: 3, 294: 3, 1088: 3, 1104: 3, 1150: 3, 1216: 3, 2063: 3, 2100: 5.5, 2319: 3, 2362: 4.5,
+	} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			floors := measureGeneratedDegradation(t, seed).Floors
@@ -89,8 +91,8 @@ func TestDirectImportsAmongDegradedPeersEnterASiteOnce(t *testing.T) {
 		seed      uint64
 		maxCopies float64
 	}{
-		"rack peers are slow":              {197, 2.6},
-		"rack peers accept no connections": {140, 5.7},
+		"rack peers are slow":              {197, 2.2},
+		"rack peers accept no connections": {140, 3.7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

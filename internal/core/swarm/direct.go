@@ -37,6 +37,8 @@ const (
 type directImport struct {
 	isActive bool
 	sources  []*remoteSource
+	// provenNames are the members of other racks whose last piece arrived within maxNeighborLatency. The latest is last.
+	provenNames []string
 
 	periodStartedAt           time.Time
 	regularBytes, directBytes float64
@@ -45,6 +47,7 @@ type directImport struct {
 	wasBlocked                bool    // pieces have waited for this node's memory, decoder or disk in this period
 
 	hasLeasedBytes bool          // a lease has delivered bytes in this period
+	hasFailedLease bool          // one has been interrupted
 	leaseLatency   time.Duration // of the latest completed lease
 	// nextLeaseDueAt is when the next lease completes at stalledRateShare. Large pieces may be several periods apart.
 	nextLeaseDueAt time.Time
@@ -71,20 +74,28 @@ type trial struct {
 
 func (d *directImport) resetIfInactive() {
 	if !d.isActive {
-		*d = directImport{sources: d.sources, competingRate: d.competingRate}
+		*d = directImport{sources: d.sources, provenNames: d.provenNames, competingRate: d.competingRate}
 	}
 }
 
-func (d *directImport) deactivate(now time.Time) {
-	d.isActive, d.trial, d.retryAt = false, trial{}, now.Add(d.backoff)
-	if now.Sub(d.slowSince) > minTransitDelay {
-		d.slowSince, d.slowBytes = now, 0
+// deactivateDirectImport keeps the measurement of a stall, so that the next trial allows transit however soon it starts.
+func (n *Node) deactivateDirectImport() {
+	d := &n.direct
+	d.isActive, d.trial, d.retryAt = false, trial{}, n.now.Add(d.backoff)
+	if n.now.Sub(d.slowSince) > minTransitDelay && !n.isStalled() {
+		d.slowSince, d.slowBytes = n.now, 0
 	}
-	d.startPeriod(now)
+	d.startPeriod(n.now)
+}
+
+// isStalled reports whether the node has received below stalledRateShare for over minTransitDelay.
+func (n *Node) isStalled() bool {
+	slowTime := n.now.Sub(n.direct.slowSince)
+	return slowTime > minTransitDelay && n.direct.slowBytes <= stalledRateShare*float64(n.uplinkCapacity)*slowTime.Seconds()
 }
 
 func (d *directImport) startPeriod(now time.Time) {
-	d.periodStartedAt, d.regularBytes, d.directBytes, d.wasBlocked, d.hasLeasedBytes = now, 0, 0, false, false
+	d.periodStartedAt, d.regularBytes, d.directBytes, d.wasBlocked, d.hasLeasedBytes, d.hasFailedLease = now, 0, 0, false, false, false
 }
 
 // countReceivedBytes divides byteCount between the direct and the regular fetches from peer.
@@ -106,6 +117,9 @@ func (n *Node) countReceivedBytes(peer string, byteCount int) {
 
 func (n *Node) recordCompletedLease(f *fetch) {
 	d := &n.direct
+	if d.backoff > 0 { // A trial has run, so random sources may be degraded.
+		d.recordSourceLatency(f.Peer, n.now.Sub(f.startedAt))
+	}
 	if d.hasLeasedBytes, d.leaseLatency = true, n.now.Sub(f.startedAt); n.uplinkCapacity > 0 {
 		// A capacity that only a manifest has shown is far too low, so the latency of this lease bounds the time per piece.
 		pieceTime := min(tuning.ScaleDuration(time.Second, float64(f.content.getPieceBytes())/float64(n.uplinkCapacity)), d.leaseLatency)
@@ -143,11 +157,7 @@ func (n *Node) checkDirectImport() {
 	if !d.trialAt.IsZero() && !n.now.Before(d.trialAt) && !hasRecovered {
 		d.isActive, d.trialAt, d.baselineRate = true, time.Time{}, max(d.baselineRate, d.competingRate)
 		d.backoff = min(max(trialBackoffFactor*d.backoff, n.Tuning.ProgressTimeout), maxTrialBackoff)
-		slowTime := n.now.Sub(d.slowSince)
-		d.trial = trial{
-			isRunning: true, firstByteAt: n.now, sampledAt: n.now,
-			allowsTransit: slowTime > minTransitDelay && d.slowBytes <= stalledRateShare*float64(n.uplinkCapacity)*slowTime.Seconds(),
-		}
+		d.trial = trial{isRunning: true, firstByteAt: n.now, sampledAt: n.now, allowsTransit: n.isStalled()}
 		d.startPeriod(n.now)
 	}
 	n.updateRemoteSources()
@@ -163,7 +173,7 @@ func (n *Node) checkTrialGrowth() {
 	regularRate := d.regularBytes / n.now.Sub(d.periodStartedAt).Seconds()
 	hasRecovered := d.regularBytes > d.directBytes && regularRate > max(d.baselineRate/slowRateShare, slowRateShare*float64(n.uplinkCapacity))
 	if hasRecovered || (rate < minTrialGrowth*t.peakRate && meanRate < minDirectGain*max(d.baselineRate, regularRate)) {
-		d.deactivate(n.now)
+		n.deactivateDirectImport()
 	} else if t.sampledAt, t.sampledBytes, t.peakRate = n.now, d.directBytes, max(t.peakRate, rate); d.directBytes == 0 {
 		t.firstByteAt = n.now
 	}
@@ -172,14 +182,14 @@ func (n *Node) checkTrialGrowth() {
 func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 	switch d := &n.direct; {
 	case regularRate > 0 && n.mustYieldUplink():
-		d.deactivate(n.now)
+		n.deactivateDirectImport()
 		d.trialAt = time.Time{}
 	case d.isActive && directRate > minDirectGain*max(regularRate, d.baselineRate) && n.completesDirectPieces(directRate, d.backoff):
 		if d.trial.isRunning = false; n.completesDirectPieces(directRate, d.backoff/2) {
 			d.backoff /= 2
 		}
 	case d.isActive:
-		d.deactivate(n.now)
+		n.deactivateDirectImport()
 	case !n.isSupplySlow(regularRate, missingBytes):
 		d.trialAt, d.slowSince = time.Time{}, time.Time{}
 	default:
@@ -207,7 +217,8 @@ func (n *Node) completesDirectPieces(directRate float64, backoff time.Duration) 
 }
 
 // isSupplySlow reports whether regularRate justifies a trial: the uplink has been far faster, or the fetches from neighbors
-// are slow. A lease already shows what other racks deliver to this node, so an importer needs stronger evidence.
+// are slow. A lease already shows what other racks deliver to this node, so an importer needs stronger evidence,
+// unless some of its leases fail or are late.
 func (n *Node) isSupplySlow(regularRate, missingBytes float64) bool {
 	d, maxLatency, rateShare := &n.direct, maxNeighborLatency, slowRateShare
 	if d.hasLeasedBytes {
@@ -216,13 +227,20 @@ func (n *Node) isSupplySlow(regularRate, missingBytes float64) bool {
 	switch {
 	case d.wasBlocked || missingBytes < regularRate*n.Tuning.ProgressTimeout.Seconds():
 		return false
-	case regularRate <= rateShare*float64(n.uplinkCapacity) && n.now.After(d.nextLeaseDueAt):
+	case regularRate <= rateShare*float64(n.uplinkCapacity) && n.now.After(d.nextLeaseDueAt),
+		regularRate <= slowRateShare*float64(n.uplinkCapacity) && n.hasFailingLease():
 		return true
 	}
 	return slices.ContainsFunc(n.fetches, func(f *fetch) bool {
 		limitsRate := regularRate*maxLatency.Seconds() < float64(int64(n.Tuning.MinRequestCount)*f.content.getPieceBytes())
 		return f.neighbor != nil && n.now.Sub(f.waitingSince) > maxLatency && limitsRate
 	})
+}
+
+// hasFailingLease reports whether a lease was interrupted in this period, or takes far longer than the latest.
+func (n *Node) hasFailingLease() bool {
+	maxLatency := max(maxNeighborLatency, tuning.ScaleDuration(n.direct.leaseLatency, n.Tuning.LateFactor))
+	return n.direct.hasFailedLease || slices.ContainsFunc(n.fetches, func(f *fetch) bool { return f.needsResult && n.now.Sub(f.waitingSince) > maxLatency })
 }
 
 func (n *Node) chooseTrialDelay() time.Duration {

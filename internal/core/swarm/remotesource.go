@@ -43,6 +43,7 @@ type remoteSource struct {
 	neighbor
 
 	class     sourceClass
+	isInSite  bool
 	depth     int       // requests that may be in flight
 	usedAt    time.Time // when it last had a fetch or a missing piece, or else of the subscription
 	hasFailed bool
@@ -93,7 +94,7 @@ func (n *Node) classifySource(member topology.Member) sourceClass {
 	}
 }
 
-// updateRemoteSources replaces the sources that fail, are far slower than another, or have no missing piece, with random members.
+// updateRemoteSources replaces the sources that fail, are far slower than another, or have no missing piece, with proven or random members.
 func (n *Node) updateRemoteSources() {
 	d := &n.direct
 	timeout := min(max(d.backoff/8, minSourceTimeout), maxSourceTimeout)
@@ -114,6 +115,9 @@ func (n *Node) updateRemoteSources() {
 	previous := slices.Clone(d.sources)
 	d.sources = slices.DeleteFunc(d.sources, func(source *remoteSource) bool {
 		n.sampleRemotePieces(source)
+		if source.hasFailed {
+			d.forgetSource(source.name)
+		}
 		isDropped := !d.isActive || source.hasFailed || n.now.Sub(source.usedAt) > timeout
 		if isDropped {
 			n.dropRemoteSource(source)
@@ -136,7 +140,7 @@ func (n *Node) isSlowSource(source *remoteSource) bool {
 // addRemoteSources fills the vacancies of class with members that are not in excluded. Slow sources
 // occupy none, so the search continues. The oldest of them are kept, since there may be no faster one.
 func (n *Node) addRemoteSources(class sourceClass, excluded []*remoteSource) {
-	vacancyCount, slowCount := sourceCountsByClass[class], 0
+	vacancyCount, slowCount := n.computeSourceCount(class), 0
 	for _, source := range n.direct.sources {
 		switch {
 		case source.class != class:
@@ -152,8 +156,14 @@ func (n *Node) addRemoteSources(class sourceClass, excluded []*remoteSource) {
 			n.findRemoteSource(member.Name) == nil && !slices.ContainsFunc(excluded, func(source *remoteSource) bool { return source.name == member.Name })
 	}
 	for range vacancyCount {
-		if member, isFound := n.chooseMember(isEligible, n.listClassMembers(class)...); isFound {
-			n.direct.sources = append(n.direct.sources, &remoteSource{neighbor: neighbor{name: member.Name}, class: class, depth: 1, usedAt: n.now})
+		member, isFound := n.findProvenSource(isEligible)
+		if !isFound {
+			member, isFound = n.chooseMember(isEligible, n.listClassMembers(class)...)
+		}
+		if isFound {
+			n.direct.sources = append(n.direct.sources, &remoteSource{
+				neighbor: neighbor{name: member.Name}, class: class, isInSite: member.Site == n.Self.Site, depth: 1, usedAt: n.now,
+			})
 			n.sendSubscribe(member.Name, false)
 		}
 	}
@@ -196,6 +206,7 @@ func (n *Node) finishDirectFetch(f *fetch, outcome Outcome) {
 	source.fetchCount--
 	switch outcome {
 	case OutcomeStored:
+		n.direct.recordSourceLatency(source.name, latency)
 		if source.latency = latency; latency < n.Tuning.MaxQueueTime {
 			source.depth = min(source.depth+1, maxRemoteDepth)
 		} else {
@@ -265,7 +276,7 @@ func (n *Node) chooseDirectPiece(source *remoteSource, downloads ...*content) (_
 			continue
 		}
 		eligible := n.findEligiblePieces(source, c, holding)
-		if eligible != nil && n.candidates.CollectPieces(eligible, c.firstMissing, min(c.KnownCount, holding.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
+		if eligible != nil && n.candidates.CollectPieces(eligible, c.firstMissing, min(c.KnownCount, holding.EndPiece), n.Tuning.LookaheadWordCount, n.listExcludedSets(source, c)...) {
 			n.excludeNearerPieces(c, source.class)
 			if piece = int(n.candidates.ChooseRandom(n.Random)); n.findFetch(Transfer{Peer: source.name, Content: c.id, Piece: piece}) < 0 {
 				return c, piece

@@ -76,6 +76,7 @@ func (n *Node) checkStarvation() {
 func (n *Node) reportResult(f *fetch, result *swarmpb.Result) {
 	if f.needsResult {
 		f.needsResult = false
+		n.direct.hasFailedLease = n.direct.hasFailedLease || result.GetStatus() == swarmpb.Status_STATUS_INTERRUPTED
 		n.addResult(f.Transfer, result)
 	}
 }
