@@ -34,7 +34,7 @@ groups:
 
       - alert: RackswarmRolloutStalled
         expr: |
-          (max by (channel, site, rack) (rackswarm_fleet_servers{state=~"downloading|verifying"}) > 0
+          (max by (channel, site, rack) (rackswarm_fleet_servers{state="downloading"}) > 0
             or max by (channel, site, rack) (rackswarm_fleet_missing_bytes) > 0)
           and max by (channel, site, rack) (changes(rackswarm_fleet_missing_bytes[10m])) == 0
           unless max by (channel, site, rack) (rackswarm_fleet_queued_servers) > 0

@@ -24,6 +24,15 @@ tests:
       - eval_time: 35m
         alertname: RackswarmRolloutStalled
 
+  - name: a long reread is no stall
+    interval: 1m
+    input_series:
+      - {series: 'rackswarm_fleet_servers{site="ams",rack="r1",state="verifying"}', values: 0x15 3x15}
+      - {series: 'rackswarm_fleet_missing_bytes{site="ams",rack="r1"}', values: 0x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: RackswarmRolloutStalled
+
   - name: one ready tracker is enough
     interval: 1m
     input_series:
