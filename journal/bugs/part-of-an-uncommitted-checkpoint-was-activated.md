@@ -10,6 +10,8 @@
 
 For a bucket or a hub, `publish` reads the metadata above the prefix, and metadata that is excluded.
 
+**What failed.** The first version took an empty listing without any element for a fault, which failed every publication from such a store (`TestUnlistedParentOfAPrefixIsNoError`).
+
 **Cost and limits.** One `stat`, or one concurrent listing, for each such directory. Metadata that the credentials may not list is not read.
 
 **Tests.** `TestPartOfAnUncommittedOrbaxCheckpointIsRefused`, `TestPrefixWithinAnUncommittedOrbaxCheckpointIsRefused`, `TestHubDirectoryWithinAnUncommittedOrbaxCheckpointIsRefused`.

@@ -2,6 +2,7 @@ package remotesource
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -34,7 +35,11 @@ func (b *s3Bucket) ListEnclosingObjects(ctx context.Context, name string) ([]chu
 			page, err := b.listPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &key, MaxKeys: new(int32(1)), EncodingType: types.EncodingTypeUrl})
 			if refusal := findS3Response(err); refusal != nil && refusal.StatusCode >= http.StatusBadRequest && !isTemporaryStatus(refusal.StatusCode) {
 				return nil
-			} else if err != nil || len(page.Contents) == 0 {
+			}
+			if errors.Is(err, errNoListing) && !isTruncatedResponse(err) { // Some stores omit every element of an empty listing.
+				return nil
+			}
+			if err != nil || len(page.Contents) == 0 {
 				return err
 			}
 			if object, err := decodeObject(page.Contents[0], page.EncodingType, key); err == nil && object.Key == "" {
