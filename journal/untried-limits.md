@@ -6,6 +6,8 @@ A model tried the limits that earlier entries had found only by reading. *Measur
 
 - [`retry-hook` dropped confirmed requests beyond 1,000](bugs/retry-limit-dropped-requests.md).
 - [A child with `setsid` and `env -i` outlived its hook](bugs/hook-child-escaped-cancellation.md).
+- [A streamed promotion sent more than `publish` reported](bugs/streamed-promotion-changed-its-id.md).
+- [A publisher that was killed after `Finish` made the next upload fail](bugs/killed-upload-counted-as-finished.md).
 
 ## Open
 
@@ -19,7 +21,6 @@ A model tried the limits that earlier entries had found only by reading. *Measur
 | Two files can be constructed with one fingerprint, so a name that has left the recent releases accepts either | Unit test, with two files of 16 KiB | SHA-256 for the ranges would not suffice, since their sum has 64 bits. A wider fingerprint needs a new format. Publishing either file still needs the signing key. | `TestContentHashDistinguishesConstructedFiles` |
 | A sparse model whose last tensor is zero needs `--allow-incomplete` | Unit test | An unfinished write leaves the same bytes and holes. | `TestSparseModelWhoseLastTensorIsZeroIsAccepted` |
 | On a disk for three releases, a failed canary deletes the active release for a staged fix | Unit test | [Four unrelated releases do not fit](bugs/failed-canary-needs-four-releases.md). | `TestFailedCanaryPinsTheActiveReleaseBesideAStagedFix` |
-| A streamed promotion sends more than `publish` reports | Measured with 320 MiB: 101.5 MB against 101.1 reported, 37.0 against 29.8, and 39.1 against 29.9 | Its commit replaces the draft's ID. Withholding the draft, as for a source that fits in memory, would make every server wait until the whole source is hashed. That was not built. | `TestStreamedPromotionKeepsTheIDOfItsDraft` |
 
 ## Not reproduced
 
@@ -35,5 +36,4 @@ A model tried the limits that earlier entries had found only by reading. *Measur
 ## Not tried
 
 - What a program with stolen node or publisher credentials can do: false status and scheduling messages, floods of reports, and a second history. [The threat model](../docs/security.md#threat-model) grants these, and no such program was written.
-- An upload that Btrfs refuses although a rewrite would make room, and the 45 s for which a publisher that is killed after `Finish` holds its space.
 - A simulated run of 1 TB, `service/greedy` with a queue of 100 ms, and a tracker's memory for many servers times many channels.

@@ -11,3 +11,5 @@
 **Cost and limits.** A holder that is too loaded to answer for 5 s is skipped. If four are, the command commits on their reports.
 
 **Tests.** `TestRereadEndsSoonAfterItsNodeStopsAnswering`. `TestRollbackToARottedCopyThatCannotBeDialledIsRefused` checks the error after a commit without a reread.
+
+**Open.** If neither the operator nor an origin can dial a holder, the rollback commits before that holder's reread. A refusal would block every rollback without an origin behind the documented firewall, which admits operators only to trackers and origins. A fix needs the trackers to pass the reread to a server over its session, and was not built.

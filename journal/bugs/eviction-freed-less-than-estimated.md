@@ -12,4 +12,6 @@
 
 **Cost and limits.** On Btrfs an upload can be refused although an eviction and a rewrite would have made room; a lower `--retain-releases` then does. The rewrite delays that upload, and uses up to one pack of the reserve. Compression by the file system is not accounted for.
 
+**Open.** That refusal reproduces with `--allow-eviction`: `TestConsentOnBtrfsEvictsAReleaseWhoseSpaceOnlyARewriteFrees` is an expected failure. Counting on the rewrite would delete a last copy for an upload that may still not fit. Moving the release's pieces to packs of their own before the plan would be safe, and was not built.
+
 **Tests.** `TestOriginEvictsOnlyIfTheFileSystemFreesTheSpace`, `TestReleaseWhoseDeletionFreesNothingIsNotEvicted`, `TestOriginOnBtrfsRecoversTheSpaceOfAReleaseThatItNoLongerRetains`.

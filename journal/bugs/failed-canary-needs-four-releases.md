@@ -11,3 +11,5 @@
 **Cost.** On a disk without room for four, the canary must download the active release for a rollback.
 
 **Test.** `TestFailedCanaryNeedsRoomForOnlyThreeReleases`.
+
+**Last copy.** The canary evicts the active release only if [another node confirms a copy](servers-evicted-last-copies.md) (`TestPendingSwitchDisplacesTheOldestReleaseUnlessThatIsActive`).

@@ -8,6 +8,8 @@
 
 **Fix.** An upload that this origin receives is pinned only once its publisher has sent `Finish`. With only that, and a random delay before the second upload, the test still failed once in 150 runs, a few kilobytes short. The inferred cause is the complete upload's tensor index, which no eviction frees, so the index now waits for `Finish` too.
 
-**Cost and limits.** A publisher that is killed after `Finish` still holds its space until the lease lapses, within 45 s. So does any complete upload after a restart, or on another origin.
+A publisher that is killed after `Finish` holds its space until its lease lapses, within 45 s, since the origin cannot tell it from one that is committing. A later upload that needs that space was refused meanwhile, and now waits.
 
-**Tests.** `TestCompleteUploadIsEvictableUntilItsPublisherFinishesIt`, `TestCompleteUploadIsIndexedOnlyOnceItIsFinished`, `TestOriginIndexesAPublishedRelease`.
+**Cost and limits.** That wait lasts up to a minute. If the other publication commits, the refusal follows at once.
+
+**Tests.** `TestUploadWaitsForTheSpaceOfAPublisherThatWasKilledBeforeItsCommit`, `TestCompleteUploadIsEvictableUntilItsPublisherFinishesIt`, `TestCompleteUploadIsIndexedOnlyOnceItIsFinished`, `TestOriginIndexesAPublishedRelease`.

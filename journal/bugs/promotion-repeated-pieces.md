@@ -10,6 +10,6 @@
 
 **Other options.** Under `-race`, the test still failed 2 of 5 times with the wait alone, and 4 of 15 with the coders too. With no draft, it passed 16 of 16.
 
-**Cost and limits.** A hung peer delays the successor, or a shutdown, by 500 ms. A promotion of over 256 MiB still changes its ID. The test kept failing now and then for [another reason](promotion-outran-the-origins-delta-coder.md).
+**Cost and limits.** A hung peer delays the successor, or a shutdown, by 500 ms. A promotion of over 256 MiB [gets no draft either](streamed-promotion-changed-its-id.md). The test kept failing now and then for [another reason](promotion-outran-the-origins-delta-coder.md).
 
 **Tests.** `TestDrainWaitsForRequestedPiecesUntilItsContextEnds`, `TestPromotionUsesBaseOfEachChannel`.

@@ -12,4 +12,4 @@
 
 **Limits.** A release that the server's own `--retain-releases` expires at the pending switch, and for which no origin has asked, is evicted without a confirmation. A server with free space deletes it moments later, and waiting would stop every rollout on small disks without an origin. An origin's copy is not reread for a server's eviction, since every server would ask. Agents of the previous version do not ask.
 
-**Tests.** `TestOneServerKeepsTheLastCopyWhileTheOriginIsDown` and `TestOneServerKeepsTheLastCopyWhileTheDiskOfTheOriginHasFailed` run the sequences. `TestFullServersNeedNoOriginToEvictWhatTheirSwitchExpires` and `TestFullServersEvictWhatTheOriginHoldsOrHasExpired` cover the exceptions. `TestConcurrentEvictionsLeaveOneCopy`, `TestEvictionReliesOnNoCopyThatIsDamagedMarkedOrSilent` and `TestRefillLeaseLapsesOnlyWhileEveryOriginAnswers` use real requests.
+**Tests.** `TestOneServerKeepsTheLastCopyWhileTheOriginIsDown` and `TestOneServerKeepsTheLastCopyWhileTheDiskOfTheOriginHasFailed` run the sequences; on the earlier code, the first lost the copy. `TestFullServersNeedNoOriginToEvictWhatTheirSwitchExpires` and `TestFullServersEvictWhatTheOriginHoldsOrHasExpired` cover the exceptions. `TestConcurrentEvictionsLeaveOneCopy`, `TestEvictionReliesOnNoCopyThatIsDamagedMarkedOrSilent` and `TestRefillLeaseLapsesOnlyWhileEveryOriginAnswers` use real requests.

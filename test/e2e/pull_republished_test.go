@@ -9,11 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// generateStreamedModel returns a safetensors file that publish streams, and one that differs from it by a small delta.
+func generateStreamedModel() (model, tuned []byte) {
+	const sizeBytes, headerSize = 270 << 20, 248
+	header := fmt.Sprintf("%-*s", headerSize, fmt.Sprintf(`{"weight":{"dtype":"BF16","shape":[%d],"data_offsets":[0,%d]}}`, sizeBytes/2, sizeBytes))
+	model = slices.Concat(binary.LittleEndian.AppendUint64(nil, headerSize), []byte(header), GenerateBytes(1, sizeBytes))
+	tuned = slices.Clone(model)
+	for offset := 8 + headerSize; offset < len(tuned); offset += 200 {
+		tuned[offset] ^= 1
+	}
+	return model, tuned
+}
+
 func TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase(t *testing.T) {
 	t.Parallel()
-	const sizeBytes, headerSize = 270 << 20, 248 // Such a source is streamed.
-	header := fmt.Sprintf("%-*s", headerSize, fmt.Sprintf(`{"weight":{"dtype":"BF16","shape":[%d],"data_offsets":[0,%d]}}`, sizeBytes/2, sizeBytes))
-	model := slices.Concat(binary.LittleEndian.AppendUint64(nil, headerSize), []byte(header), GenerateBytes(1, sizeBytes))
+	model, tuned := generateStreamedModel()
 	fleet, source := StartFleet(t, 1), WriteFiles(t, map[string][]byte{"model.safetensors": model})
 	fleet.MustRun("publish", source, "--name", "old", "--wait")
 	publishSequence(t, fleet, 1, 12, 1000, "--wait")
@@ -23,10 +33,7 @@ func TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase(t *testing.T) {
 	fleet.StartAgent("ams", "r1")
 	WaitUntil(t, "the new server is registered", func() bool { return len(fleet.GetStatus().Servers) == 1 })
 	fleet.MustRun("publish", source, "--name", "republished", "--stage", "--wait")
-	for offset := 8 + headerSize; offset < len(model); offset += 200 {
-		model[offset] ^= 1
-	}
-	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.safetensors": model}), "--name", "tuned", "--wait")
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.safetensors": tuned}), "--name", "tuned", "--wait")
 	fleet.Origins[0].Stop()
 
 	expected, err := DescribeTree(source)

@@ -93,7 +93,7 @@ func (p *publisher) readSource(ctx context.Context, announced <-chan struct{}, n
 	if needsHashesFirst {
 		return p.transfer.Reader.HashAll(ctx)
 	}
-	if !p.source.FitsInWindow() {
+	if !p.source.FitsInWindow() && !p.mayBePromotion() {
 		select {
 		case <-announced:
 		case <-time.After(maxReadDelay):
@@ -120,7 +120,7 @@ func (p *publisher) waitForAnnouncement(ctx context.Context, hashed <-chan struc
 		case <-hashed:
 			return p.release, true
 		case <-draftTimer:
-			if p.source.FitsInWindow() && p.mayBePromotion() {
+			if p.mayBePromotion() {
 				draftTimer = time.After(smallSourceDelay)
 				continue
 			}
@@ -135,10 +135,15 @@ func (p *publisher) waitForAnnouncement(ctx context.Context, hashed <-chan struc
 
 // mayBePromotion reports whether the source has the size of a recent release, and no new piece so far.
 // The commit would replace the ID of its draft, and servers would repeat some of their transfers.
+// Servers would wait longer for a larger source, so for that only a release counts that its channel lacks.
 func (p *publisher) mayBePromotion() bool {
-	sizeBytes := p.source.Layout.GetSizeBytes()
+	sizeBytes, ownReleases := p.source.Layout.GetSizeBytes(), p.start.GetChannel(p.operator.channel).Recent
+	isCandidate := func(release record.Release) bool {
+		hasEqualManifest := func(own record.Release) bool { return own.ManifestDigest == release.ManifestDigest }
+		return release.SizeBytes == sizeBytes && (p.source.FitsInWindow() || !slices.ContainsFunc(ownReleases, hasEqualManifest))
+	}
 	return p.transfer.Progress.NewBytes.Load() == 0 && slices.ContainsFunc(p.start.ListChannelNames(), func(name string) bool {
-		return slices.ContainsFunc(p.start.GetChannel(name).Recent, func(release record.Release) bool { return release.SizeBytes == sizeBytes })
+		return slices.ContainsFunc(p.start.GetChannel(name).Recent, isCandidate)
 	})
 }
 

@@ -18,12 +18,19 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/content"
 	"rackswarm/internal/service/exchange"
+	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/upload"
 	"rackswarm/internal/support/wakeup"
 )
 
 // undecidedRetryDelay separates the attempts of a write that needs more hashes to decide on an eviction.
 const undecidedRetryDelay = 100 * time.Millisecond
+
+// A refused upload is tried again after each lapseRetryDelay, for up to maxLapseDelay, while the end of another's lease would make room.
+const (
+	lapseRetryDelay = time.Second
+	maxLapseDelay   = record.LeaseDuration + 15*time.Second
+)
 
 // maxNamedReleaseCount limits the releases that a refusal names.
 const maxNamedReleaseCount = 8
@@ -160,20 +167,54 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 		u.origin.engine.MarkUnfinished(completed.digest)
 		u.origin.engine.updatePolicy(func() { u.completed.Store(completed) })
 	}
-	return missing, u.explainShortage(u.view.Reserve())
+	return missing, u.requestSpace(u.view.Reserve)
 }
 
 func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, payload upload.Payload) error {
 	if payload.Encoded != nil { // The write offers the piece, so its frame must be cached by then.
 		u.origin.config.Exchange.CacheEncodedPiece(content.GetFilesID(u.Draft.GetDigest()), piece.GetIndex(), exchange.EncodedPiece(payload))
 	}
-	for {
-		err := u.view.WritePiece(piece)
-		if !errors.Is(err, retention.ErrUndecided) || wakeup.IsClosed(u.Ended) {
-			return u.explainShortage(err)
+	return u.requestSpace(func() error { return u.view.WritePiece(piece) })
+}
+
+// requestSpace repeats request while its refusal is undecided, or may end with the lease of another publication.
+func (u *draftUpload) requestSpace(request func() error) error {
+	for startTime := time.Now(); ; {
+		plan := u.origin.plan.Load() // The engine has its policy, or a later one.
+		err := request()
+		shortage, isRefused := errors.AsType[*retention.SpaceError](err)
+		if lastCopies, isLastCopy := errors.AsType[*piecestore.LastCopyError](err); isLastCopy {
+			shortage, isRefused = lastCopies.SpaceError, true
 		}
-		time.Sleep(undecidedRetryDelay)
+		switch {
+		case wakeup.IsClosed(u.Ended):
+		case errors.Is(err, retention.ErrUndecided):
+			time.Sleep(undecidedRetryDelay)
+			continue
+		case isRefused && time.Since(startTime) < maxLapseDelay && shortage.Needed.Bytes <= shortage.Available.Bytes+u.sumUncommittedBytes(plan):
+			time.Sleep(lapseRetryDelay)
+			continue
+		}
+		return u.explainShortage(err)
 	}
+}
+
+// sumUncommittedBytes returns the size of the complete uploads of other publications. No upload evicts those, since
+// the origin cannot tell a publisher that is committing from one that was killed.
+func (u *draftUpload) sumUncommittedBytes(plan *replica.Plan) (sizeBytes int64) {
+	for _, name := range plan.State.ListChannelNames() {
+		for _, publication := range plan.State.GetChannel(name).Publications {
+			if publication.Position == u.Publication || publication.Upload == nil {
+				continue
+			}
+			for _, content := range record.ListContents(publication.Upload) {
+				if plan.GetStatus(content.GetID()).GetProgress().DurableBytes == content.SizeBytes {
+					sizeBytes += content.SizeBytes
+				}
+			}
+		}
+	}
+	return sizeBytes
 }
 
 func (u *draftUpload) Finish() error {

@@ -288,3 +288,15 @@ func TestPendingSwitchDisplacesTheOldestReleaseUnlessThatIsActive(t *testing.T) 
 	require.Equal(t, []string{"v1"}, listDisplaced(computeID("v2"), computeID("v1")))
 	require.Empty(t, listDisplaced(computeID("v1"), computeID("v2")), "a failed canary ranks the active release last")
 }
+
+func TestRestoredSelectionTimeHasAMonotonicReading(t *testing.T) {
+	f := newDecisionFixture("a")
+	f.rollOutReleases("a", "v1")
+	f.list[0].selectedAt = time.Unix(1000, 0)
+	encoded, err := f.list.marshal(inheritedReleases{})
+	require.NoError(t, err)
+	list, _, err := parseList(encoded, time.Now())
+	require.NoError(t, err)
+	require.True(t, f.list[0].selectedAt.Equal(list[0].selectedAt))
+	require.Contains(t, list[0].selectedAt.String(), " m=", "a comparison with a later time would follow the wall clock")
+}

@@ -237,7 +237,8 @@ func parseList(encoded []byte, now time.Time) (list releaseList, inherited inher
 		if release == nil {
 			return nil, inherited, errors.Join(errDamagedList, err)
 		}
-		selectedAt := time.Unix(0, min(listed.GetSelectedAtUnixNanoseconds(), now.UnixNano()))
+		// The result has the monotonic reading of now, so it precedes every later time of this process, even after a clock step.
+		selectedAt := now.Add(min(0, time.Unix(0, listed.GetSelectedAtUnixNanoseconds()).Sub(now)))
 		list = append(list, listEntry{
 			Release: *release, channel: listed.GetChannel(), isUpload: listed.GetIsUpload(), isOnlyStaged: listed.GetIsOnlyStaged(), selectedAt: selectedAt,
 			wasComplete: listed.GetWasComplete(),

@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStreamedPromotionSendsNoMoreThanAFirstPublication(t *testing.T) {
+	t.Parallel()
+	model, tuned := generateStreamedModel()
+	base, source := WriteFiles(t, map[string][]byte{"model.safetensors": model}), WriteFiles(t, map[string][]byte{"model.safetensors": tuned})
+	measurePublication := func(isPromotion bool) (report sizeReport, wireShare float64) {
+		f := &deltaFleet{Fleet: StartFleet(t, 0), t: t, metricsAddresses: map[*Node]string{}, baselines: map[*Node]float64{}}
+		f.startMeasuredAgent("r1")
+		f.WaitUntilRegistered()
+		f.MustRun("publish", base, "--name", "base", "--wait")
+		if isPromotion {
+			f.MustRun("publish", source, "--name", "tuned", "--channel", "staging")
+		}
+		f.resetBaselines()
+		report = f.publishWithReport(source, "tuned", "--wait")
+		return report, f.measureWireShare(f.Agents[0])
+	}
+	expectedReport, expectedShare := measurePublication(false)
+	actualReport, actualShare := measurePublication(true)
+	require.Equal(t, expectedReport, actualReport)
+	require.Less(t, actualShare, 1.02*expectedShare)
+}
