@@ -1,6 +1,7 @@
 package order
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -29,4 +30,35 @@ func TestRecoveryListsAndKeepsTheRollbackOfAPlan(t *testing.T) {
 	}
 	f.requireFinal("v1")
 	require.Contains(t, f.runCommand(0, "releases", "--json").RequireSuccess(t).Stdout, `"active_release": "v1"`)
+}
+
+func TestCrashAfterARecoveryRollsNoSucceededPlanBack(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, layout{siteCount: 2, trackerCount: 1, originCount: 2, agentsPerSite: 1})
+	f.publish(0, "v2", "--stage", "--wait").RequireSuccess(t)
+	f.runCommand(0, "deploy", "--name", "v2", "--step", "server="+f.agents[1].name, "--bake", "3s", "--on-failure", "rollback").RequireSuccess(t)
+	e2e.WaitUntil(t, "the server has stored the success", func() bool {
+		history, _ := os.ReadFile(f.getPath(f.agents[1].name, "state", "activation.json")) // It may be absent.
+		return strings.Contains(string(history), "confirmed_plan_position")
+	})
+	isolated, others := []*node{f.trackers[0], f.origins[0], f.agents[0]}, []*node{f.origins[1], f.agents[1]}
+	killNodes(others...)
+	f.runCommand(0, "limit", "--site-link", "900Mbit").RequireSuccess(t)
+	killNodes(isolated...)
+	f.replaceTracker(1)
+	restartWith(f.trackers, others...)
+	f.runCommand(1, "trackers", "recover").RequireSuccess(t)
+	f.publish(1, "discarded").RequireSuccess(t)
+	f.waitUntilActive("discarded", f.agents[1])
+
+	f.agents[0].eraseDisk() // Only the state of the selected history's tracker shows the success.
+	startNodes(isolated...)
+	f.waitForStatus("the fleet has two histories")
+	f.trackers = append(f.trackers, isolated[0])
+	f.runCommand(1, "trackers", "recover", "--release", "v2").RequireSuccess(t)
+	f.waitUntilActive("v2", f.agents[1])
+	killNodes(f.agents[1])
+	startNodes(f.agents[1])
+	f.runCommand(1, "activate", "v2", "--wait").RequireSuccess(t)
+	f.requireFinal("v2")
 }
