@@ -87,7 +87,8 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 
 func (p *pass) restoreEntries(encoded *trackerpb.RolloutChange) {
 	rollout := p.FindRollout(record.DecodePosition(encoded.GetPosition()))
-	if rollout == nil || rollout.Result != ResultNone {
+	// A cluster has lost nothing of a rollout that it has started itself.
+	if rollout == nil || rollout.Result != ResultNone || !rollout.PredatesCluster && !p.input.IsNewCluster {
 		return
 	}
 	p.restoreReachedStep(rollout, int(encoded.GetStepIndex()))

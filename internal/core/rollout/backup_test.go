@@ -16,7 +16,10 @@ func TestFailureBackupIsLimitedAndRestoresItsHalt(t *testing.T) {
 	healthy.Report.FailureBackup = halted.Assign(fleet, "llm", healthy.Member, healthy.Report).FailureBackup
 	require.InDelta(t, MaxFailureBackupSize-100, len(healthy.Report.FailureBackup), 100)
 
-	emptied := Advance(State{}, Input{Fleet: fleet})
+	intact := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": {healthy}}})
+	require.Empty(t, intact.ListFailures(fleet, "llm", fleet.Position), "only a new cluster trusts a copy")
+
+	emptied := Advance(State{}, Input{Fleet: fleet, IsNewCluster: true})
 	require.Empty(t, emptied.Assign(fleet, "llm", healthy.Member, healthy.Report).FailureBackup, "the server keeps its copy")
 	restored := Advance(emptied, Input{Fleet: fleet, Servers: map[string][]Server{"llm": {healthy}}})
 	require.True(t, restored.Channels["llm"].FindRollout(fleet.Position).IsHalted())
