@@ -20,6 +20,9 @@
 
 The last two variants were compared on those seeds, so the gain may be overstated. Single seeds move by a floor or more with any change: 2362 rose from 2.4 to 4.2.
 
+`faults/rack-peers-throttled` shows no gain on real processes. Its first rollout took 1.76 floors before and 1.79 after, with 2.47 and 2.66 copies into a site (measured once each, on a busy machine).
+In six simulated seeds with 8 servers per rack, its mean copies into a site fell from 2.04 to 1.82.
+
 **What failed.**
 
 | Attempt | Result |
