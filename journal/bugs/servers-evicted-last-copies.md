@@ -10,6 +10,6 @@
 
 **Cost.** One server of the fleet waits at `disk is full`, even for a rollback, until an origin has refilled the release or its agent restarts with a lower `--retain-releases`. A rollback without an origin and the last copy conflict there, and safety decides. Each eviction costs two requests to an origin, 3 s if that is silent, and one reread on another server if no origin has the release.
 
-**Limits.** A release that the server's own `--retain-releases` expires at the pending switch, and for which no origin has asked, is evicted without a confirmation. A server with free space deletes it moments later, and waiting would stop every rollout on small disks without an origin. An origin's copy is not reread for a server's eviction, since every server would ask. Agents of the previous version do not ask.
+**Limits.** A release that the server's own `--retain-releases` expires at the pending switch, and for which no origin has asked, is evicted without a confirmation. A server with free space deletes it moments later, and waiting would stop every rollout on small disks without an origin. An origin [rereads its copy](servers-relied-on-a-rotted-origin.md) too. Agents of the previous version do not ask.
 
 **Tests.** `TestOneServerKeepsTheLastCopyWhileTheOriginIsDown` and `TestOneServerKeepsTheLastCopyWhileTheDiskOfTheOriginHasFailed` run the sequences; on the earlier code, the first lost the copy. `TestFullServersNeedNoOriginToEvictWhatTheirSwitchExpires` and `TestFullServersEvictWhatTheOriginHoldsOrHasExpired` cover the exceptions. `TestConcurrentEvictionsLeaveOneCopy`, `TestEvictionReliesOnNoCopyThatIsDamagedMarkedOrSilent` and `TestRefillLeaseLapsesOnlyWhileEveryOriginAnswers` use real requests.

@@ -136,3 +136,23 @@ func TestOriginsThatEvictAtTheSameTimeDeleteTheOldestRelease(t *testing.T) {
 	}
 	waitForHolders(t, fleet, 3, "v2", "v3", "v4")
 }
+
+func TestServersDoNotEvictTheLastIntactCopiesBesideARottedOneOnTheOrigin(t *testing.T) {
+	t.Parallel()
+	fleet, model := StartFleet(t, 2, "--retain-releases", "3"), GenerateBytes(1, largeSize)
+	origin := fleet.Origins[0]
+	origin.Args = append(origin.Args, "--scrub-rate", "0")
+	disk := restartOnVolume(t, origin, "ext4")
+	for _, agent := range fleet.Agents {
+		restartOnSmallDisk(t, agent, 2*largeSize+largeSize/2)
+	}
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+	publishSequence(t, fleet, 2, 2, largeSize, "--wait")
+	for intactBytes := model[len(model)/2:][:64]; disk.containsBytes(intactBytes); {
+		disk.flipBit(intactBytes)
+	}
+	disk.evictFiles("pieces/*.pack")
+	publishSequence(t, fleet, 3, 3, largeSize, "--wait")
+	fleet.MustRun("rollback", "v1", "--wait")
+}

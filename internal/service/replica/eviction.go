@@ -106,12 +106,32 @@ func (s *Set) markAndConfirm(ctx context.Context, address string, release *Holdi
 // ConfirmCopy has the node at address reread release, and returns nil unless that copy is intact and isKept holds for it.
 // The caller may then delete the local copy, and calls endEviction once it has, or will not.
 func (s *Set) ConfirmCopy(ctx context.Context, address string, release *Holding, isKept func(Holding) bool) (endEviction func()) {
-	rereadCtx, cancel := context.WithTimeout(ctx, surveyTimeout+time.Duration(release.SizeBytes/minVerifiedBytesPerSecond)*time.Second)
+	rereadCtx, cancel := context.WithTimeout(ctx, computeRereadTimeout(release))
 	defer cancel()
 	if requestVerifiedLease(rereadCtx, s.config.Dialer, address, release.ManifestDigest) != nil {
 		return nil
 	}
 	return s.markAndConfirm(ctx, address, release, isKept)
+}
+
+// confirmOriginCopy is ConfirmCopy without a lease, which would keep release beyond the origin's --retain-releases.
+// An origin skips the pieces that it has read since the request, so concurrent requests share their reads.
+func (s *Set) confirmOriginCopy(ctx context.Context, address string, release *Holding) (endEviction func()) {
+	rereadCtx, cancel := context.WithTimeout(ctx, computeRereadTimeout(release))
+	defer cancel()
+	var isIntact bool
+	err := callWithProbes(rereadCtx, func(ctx context.Context) (err error) {
+		isIntact, err = RequestReread(ctx, s.config.Dialer, address, "", Reread{ManifestDigest: release.ManifestDigest})
+		return err
+	}, func(ctx context.Context) error { return probeNode(ctx, s.config.Dialer, address) })
+	if err != nil || !isIntact {
+		return nil
+	}
+	return s.markAndConfirm(ctx, address, release, func(Holding) bool { return true })
+}
+
+func computeRereadTimeout(release *Holding) time.Duration {
+	return surveyTimeout + time.Duration(release.SizeBytes/minVerifiedBytesPerSecond)*time.Second
 }
 
 // ConfirmEviction implements storage.EvictionCheck.
@@ -125,14 +145,13 @@ func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEvict
 	}
 	release := &retained[0]
 	origins := s.surveyOrigins(ctx, release, false)
-	for _, address := range origins.holderAddresses {
-		// An origin scrubs its copy, and could not reread it for every server.
-		if endEviction = s.markAndConfirm(ctx, address, release, func(Holding) bool { return true }); endEviction != nil {
-			return endEviction, nil
-		}
-	}
 	if !origins.needsLastCopy(retained) {
 		return func() {}, nil
+	}
+	for _, address := range origins.holderAddresses {
+		if endEviction = s.confirmOriginCopy(ctx, address, release); endEviction != nil {
+			return endEviction, nil
+		}
 	}
 	// A copy that only a lease keeps does not replace a lasting one.
 	isLasting := slices.ContainsFunc(retained, func(holding Holding) bool { return holding.IsLasting })
@@ -169,7 +188,7 @@ func (s *Set) surveyOrigins(ctx context.Context, release *Holding, isBlocked boo
 		mutex.Lock()
 		defer mutex.Unlock()
 		answerCount, survey.holdings = answerCount+1, append(survey.holdings, holdings...)
-		if slices.ContainsFunc(holdings, func(holding Holding) bool { return holding.IsComplete }) {
+		if slices.ContainsFunc(holdings, func(holding Holding) bool { return holding.IsComplete && !holding.isAtRisk }) {
 			survey.holderAddresses = append(survey.holderAddresses, origin.Address)
 		}
 	})
@@ -177,7 +196,7 @@ func (s *Set) surveyOrigins(ctx context.Context, release *Holding, isBlocked boo
 	return survey
 }
 
-// needsLastCopy reports whether some server must keep a release that no origin has confirmed, and that this one retains as local.
+// needsLastCopy reports whether some node must keep a release that this server retains as local.
 // It is false if --allow-eviction or --retain-releases gives the release up.
 func (o originSurvey) needsLastCopy(local []Holding) bool {
 	switch {

@@ -24,6 +24,7 @@ type testHolder struct {
 
 	member               topology.Member
 	isDeleted, isDamaged atomic.Bool // of v1
+	hasUnusableDisk      atomic.Bool
 	stop                 func()
 }
 
@@ -37,7 +38,7 @@ func startHolders(t *testing.T, originCount, serverCount int) (holders []*testHo
 		require.NoError(t, err)
 		h := &testHolder{member: topology.Member{Address: listener.Addr().String(), IsOrigin: index < originCount}}
 		h.Set = NewSet(Config{
-			Dialer: transport.NewDialer(credentials, transport.Options{}), RetainedReleaseCount: 2,
+			Dialer: transport.NewDialer(credentials, transport.Options{}), RetainedReleaseCount: 2, HasUnusableDisk: h.hasUnusableDisk.Load,
 			ListPeers:    func() []topology.Member { return slices.Delete(slices.Clone(members), index, index+1) },
 			VerifyStored: func(context.Context, manifest.Digest) bool { return !h.isDeleted.Load() && !h.isDamaged.Load() },
 		})
@@ -109,6 +110,27 @@ func TestServerWithTheLastCopyRequestsItsRefill(t *testing.T) {
 	require.Equal(t, []manifest.Digest{computeID("manifest of v1")}, origin.ListBlocking())
 	origin.isDeleted.Store(false)
 	require.NoError(t, server.evictRelease(t.Context()))
+}
+
+func TestEvictionReliesOnNoOriginWhoseCopyIsDamaged(t *testing.T) {
+	holders := startHolders(t, 2, 1)
+	server := holders[2]
+	holders[0].isDamaged.Store(true)
+	holders[1].isDamaged.Store(true)
+	require.Error(t, server.evictRelease(t.Context()))
+	holders[1].isDamaged.Store(false)
+	require.NoError(t, server.evictRelease(t.Context()))
+	require.Empty(t, holders[1].leases.leases, "a lease would keep the release beyond the origin's --retain-releases")
+}
+
+func TestEvictionReliesOnNoNodeWhoseDiskIsUnusable(t *testing.T) {
+	holders := startHolders(t, 1, 2)
+	for _, holder := range holders[:2] {
+		holder.hasUnusableDisk.Store(true)
+	}
+	require.Error(t, holders[2].evictRelease(t.Context()))
+	holders[1].hasUnusableDisk.Store(false)
+	require.NoError(t, holders[2].evictRelease(t.Context()))
 }
 
 func TestRefillLeaseLapsesOnlyWhileEveryOriginAnswers(t *testing.T) {
