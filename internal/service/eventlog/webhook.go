@@ -15,6 +15,7 @@ import (
 	"unicode"
 
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/singleflight"
 
 	"rackswarm/internal/core/events"
 	"rackswarm/internal/support/wakeup"
@@ -33,6 +34,8 @@ type Webhook struct {
 	url       string
 	readToken func() (string, error)
 	client    *http.Client
+	// tokenReads limits the calls of readToken that block in the kernel to one.
+	tokenReads singleflight.Group
 }
 
 // NewWebhook returns the Webhook at rawURL. readToken returns a bearer token, or "". It is called now and for each request.
@@ -57,6 +60,19 @@ func (w *Webhook) loadToken() (string, error) {
 	return token, err
 }
 
+// waitForToken is loadToken within deliveryTimeout. A read from a hung file system cannot be cancelled, and may outlast ctx.
+func (w *Webhook) waitForToken(ctx context.Context) (string, error) {
+	select {
+	case result := <-w.tokenReads.DoChan("", func() (any, error) { return w.loadToken() }):
+		token, _ := result.Val.(string)
+		return token, result.Err
+	case <-time.After(deliveryTimeout):
+		return "", fmt.Errorf("the read of the token has not returned within %s", deliveryTimeout)
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
 // postEvent returns nil once the endpoint has answered with a status of 2xx.
 func (w *Webhook) postEvent(ctx context.Context, event *events.Event) error {
 	body, err := json.Marshal(struct {
@@ -71,7 +87,7 @@ func (w *Webhook) postEvent(ctx context.Context, event *events.Event) error {
 	if err != nil {
 		return redactRequestError(err)
 	}
-	token, err := w.loadToken()
+	token, err := w.waitForToken(ctx)
 	if err != nil {
 		return err
 	}

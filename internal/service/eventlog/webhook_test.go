@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +96,26 @@ func TestFullQueueKeepsTheNewestViewsWithoutBlocking(t *testing.T) {
 	service.ObserveController(consensus.ControllerView{})
 	service.ObserveController(consensus.ControllerView{IsCurrent: true})
 	require.True(t, (<-service.views).IsCurrent)
+}
+
+func TestBlockedTokenReadFailsTheDelivery(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var readCount atomic.Int32
+		webhook, err := NewWebhook("http://127.0.0.1", func() (string, error) {
+			if readCount.Add(1) == 1 {
+				return "token", nil
+			}
+			time.Sleep(time.Hour)
+			return "", io.ErrUnexpectedEOF
+		})
+		require.NoError(t, err)
+		defer time.Sleep(time.Hour)
+		for range 2 {
+			startTime := time.Now()
+			require.ErrorContains(t, webhook.postEvent(t.Context(), &events.Event{ID: "1"}), "read of the token")
+			require.Equal(t, deliveryTimeout, time.Since(startTime))
+		}
+		require.EqualValues(t, 2, readCount.Load(), "a blocked read occupies a thread, so a retry must share it")
+	})
 }
