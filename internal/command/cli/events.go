@@ -19,7 +19,7 @@ type eventsCommand struct {
 	operatorFlags
 
 	Follow bool     `help:"Keep printing new events until interrupted; with --json, one event per line."`
-	After  string   `help:"Start after the event with this ID." placeholder:"ID"`
+	After  *string  `help:"Start after the event with this ID." placeholder:"ID"`
 	Since  duration `help:"Start with the events recorded within this time, such as 24h. Default: every retained event." placeholder:"DURATION"`
 }
 
@@ -29,13 +29,19 @@ func (r *rootCommand) followsEvents(args []string, parseErr error) bool {
 }
 
 func (c *eventsCommand) Run(ctx context.Context, environment *environment) error {
+	output := environment.stdout
 	printEvent := func(event *events.Event) error {
-		_, err := fmt.Fprintln(environment.stdout, event.FormatLine())
+		_, err := fmt.Fprintln(lineWriter{output}, event.FormatLine())
 		return err
 	}
 	if c.Follow && c.JSON { // No result document may follow the events of an earlier run in one file, whatever fails.
-		encoder := json.NewEncoder(environment.takeJSONOutput())
+		output = environment.takeJSONOutput()
+		encoder := json.NewEncoder(lineWriter{output})
 		printEvent = func(event *events.Event) error { return encoder.Encode(event) }
+	}
+	// A failed command substitution is empty. Only an empty output cannot have the retained events already.
+	if _, size, isFile := statRegularFile(output); c.After != nil && *c.After == "" && (!isFile || size > 0) {
+		return errors.New("--after is empty, expected the ID of an event; if the last line of the audit file is incomplete, remove it")
 	}
 	client, err := c.newViewerClient(environment)
 	if err != nil {
@@ -46,11 +52,12 @@ func (c *eventsCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
+	startTime := c.findStartTime(batch)
 	if batch, err = c.skipEarlierEvents(batch); err != nil {
 		return err
 	}
 	if c.Follow {
-		return followEvents(ctx, environment, reader, batch, printEvent)
+		return followEvents(ctx, environment, reader, batch, startTime, printEvent)
 	}
 	var text strings.Builder
 	for _, event := range batch {
@@ -71,8 +78,8 @@ func (c *eventsCommand) readRetainedEvents(ctx context.Context, environment *env
 			retained = append(retained, batch...)
 		}
 		if err == nil && head.GroupProblem != "" {
-			if c.Follow && c.After != "" && c.findAfter(retained) < 0 {
-				err = fmt.Errorf("the trackers with event %q may be %w: %s", c.After, trackerclient.ErrUnreachable, head.GroupProblem)
+			if c.Follow && c.getAfter() != "" && c.findAfter(retained) < 0 {
+				err = fmt.Errorf("the trackers with event %q may be %w: %s", *c.After, trackerclient.ErrUnreachable, head.GroupProblem)
 			} else {
 				environment.warnf("the newest events may be missing: %s", head.GroupProblem)
 			}
@@ -90,15 +97,23 @@ func (c *eventsCommand) readRetainedEvents(ctx context.Context, environment *env
 }
 
 func (c *eventsCommand) findAfter(retained []*events.Event) (index int) {
-	return slices.IndexFunc(retained, func(event *events.Event) bool { return event.ID == c.After })
+	return slices.IndexFunc(retained, func(event *events.Event) bool { return event.ID == c.getAfter() })
+}
+
+// getAfter returns "" without --after.
+func (c *eventsCommand) getAfter() string {
+	if c.After == nil {
+		return ""
+	}
+	return *c.After
 }
 
 // skipEarlierEvents applies --after and --since to the retained events.
 func (c *eventsCommand) skipEarlierEvents(retained []*events.Event) ([]*events.Event, error) {
-	if c.After != "" {
+	if c.getAfter() != "" {
 		index := c.findAfter(retained)
 		if index < 0 {
-			return nil, fmt.Errorf("--after %q: no tracker that answered has this event; if it has expired, later ones may have too, so omit --after", c.After)
+			return nil, fmt.Errorf("--after %q: no tracker that answered has this event; if it has expired, later ones may have too, so omit --after", *c.After)
 		}
 		retained = retained[index+1:]
 	}
@@ -107,8 +122,24 @@ func (c *eventsCommand) skipEarlierEvents(retained []*events.Event) ([]*events.E
 	}), nil
 }
 
-// followEvents prints batch, and then each further event of reader.
-func followEvents(ctx context.Context, environment *environment, reader *trackerclient.EventReader, batch []*events.Event, printEvent func(*events.Event) error) (err error) {
+// findStartTime returns the time before which --after and --since also exclude the events that a returning tracker adds to retained.
+// For --after, those are only the expired ones. The follower may never have seen another that the answering trackers lack.
+func (c *eventsCommand) findStartTime(retained []*events.Event) (startTime time.Time) {
+	if c.Since > 0 && len(retained) > 0 { // No new event precedes the last one, even if the trackers' clocks are behind.
+		startTime = slices.MinFunc([]time.Time{time.Now().Add(-time.Duration(c.Since)), retained[len(retained)-1].RecordedAt}, time.Time.Compare)
+	}
+	isRetained := map[string]bool{"": true}
+	for _, event := range retained[:c.findAfter(retained)+1] {
+		if isRetained[event.ID] = true; !isRetained[event.PreviousID] && event.RecordedAt.After(startTime) {
+			startTime = event.RecordedAt
+		}
+	}
+	return startTime
+}
+
+// followEvents prints batch, and then each further event of reader that was not recorded before startTime.
+func followEvents(ctx context.Context, environment *environment, reader *trackerclient.EventReader, batch []*events.Event, startTime time.Time, printEvent func(*events.Event) error,
+) (err error) {
 	for err == nil {
 		for _, event := range batch {
 			if err := printEvent(event); err != nil {
@@ -116,6 +147,7 @@ func followEvents(ctx context.Context, environment *environment, reader *tracker
 			}
 		}
 		batch, err = reader.WaitForEvents(ctx, func(err error) { environment.warnf("waiting for a tracker: %v", err) })
+		batch = slices.DeleteFunc(batch, func(event *events.Event) bool { return event.RecordedAt.Before(startTime) })
 	}
 	return err
 }

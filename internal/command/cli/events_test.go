@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,11 +34,62 @@ func TestResumedFollowerSkipsARolloutEventThatIsDerivedAgain(t *testing.T) {
 	t.Parallel()
 	publishPosition := record.Position{Generation: 1, Sequence: 1}
 	// The follower has printed "started" before "limit". An emptied tracker records them in this order.
-	remaining, err := (&eventsCommand{After: "limit"}).skipEarlierEvents([]*events.Event{
+	remaining, err := (&eventsCommand{After: new("limit")}).skipEarlierEvents([]*events.Event{
 		{ID: "publish", Type: events.TypeCommand, Position: publishPosition},
 		{ID: "limit", Type: events.TypeCommand, Position: record.Position{Generation: 1, Sequence: 2}},
 		{ID: "started", Type: events.TypeRolloutStarted, Position: publishPosition},
 	})
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, "--after repeats the rollout events that an emptied tracker derives again", len(remaining) > 0)
+}
+
+func TestFollowerOmitsOnlyExpiredEventsOfAReturningTracker(t *testing.T) {
+	t.Parallel()
+	oldestTime := time.Now().Add(-time.Hour)
+	listEvents := func(oldestPreviousID string) []*events.Event {
+		return []*events.Event{{ID: "5", PreviousID: oldestPreviousID, RecordedAt: oldestTime}, {ID: "6", PreviousID: "5", RecordedAt: oldestTime.Add(time.Second)}}
+	}
+	resumed := &eventsCommand{After: new("6")}
+	require.Equal(t, oldestTime, resumed.findStartTime(listEvents("4")))
+	require.Zero(t, resumed.findStartTime(listEvents("")), "the trackers have lost their disks")
+	require.Zero(t, (&eventsCommand{}).findStartTime(listEvents("4")))
+	require.Equal(t, oldestTime.Add(time.Second), (&eventsCommand{Since: duration(time.Minute)}).findStartTime(listEvents("4")))
+}
+
+func TestEmptyAfterIsAcceptedOnlyForAnEmptyFile(t *testing.T) {
+	t.Parallel()
+	auditFile, err := os.Create(filepath.Join(t.TempDir(), "audit.jsonl"))
+	require.NoError(t, err)
+	defer auditFile.Close()
+	resumeFollower := func() string {
+		var stderr bytes.Buffer
+		require.NotZero(t, runCommand(t.Context(), []string{"events", "--follow", "--json", "--after", "", "--tracker", "127.0.0.1:1", "--credentials", t.TempDir()}, auditFile, &stderr))
+		return stderr.String()
+	}
+	require.NotContains(t, resumeFollower(), "--after is empty")
+	_, err = auditFile.WriteString(`{"id":"1`)
+	require.NoError(t, err)
+	require.Contains(t, resumeFollower(), "--after is empty")
+}
+
+// fullFile stores only the first byte of each Write.
+type fullFile struct{ *os.File }
+
+func (f fullFile) Write(data []byte) (int, error) {
+	writtenBytes, _ := f.File.Write(data[:1])
+	return writtenBytes, syscall.ENOSPC
+}
+
+func TestFullDiskLeavesNoIncompleteLine(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "audit.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
+	auditFile, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	defer auditFile.Close()
+	_, err = lineWriter{fullFile{auditFile}}.Write([]byte("second\n"))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "first\n", string(content))
 }
