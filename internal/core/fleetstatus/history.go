@@ -73,6 +73,9 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 	for index, signed := range slices.Backward(records) {
 		state := &signed.State
 		release := findActionRelease(state)
+		if state.Action == record.ActionUpload {
+			release = findAnnouncedUpload(records, index)
+		}
 		isUploadOf := func(upload *record.Release) bool { return release != nil && upload.Position == release.Position }
 		isEndedUpload := state.Action == record.ActionUpload && !slices.ContainsFunc(uploads, isUploadOf)
 		isListed[state.Position] = state.Action != record.ActionRecoverGroup // A recovery may move a release to its own position.
@@ -85,6 +88,9 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 		addEntry(HistoryEntry{
 			Position: state.Position, Action: state.Action, Detail: describeRecord(records, index), Operator: state.Operator, Signer: signed.Signer.GetDisplayName(), CreatedAt: state.CreatedAt,
 		}, release)
+	}
+	for _, upload := range uploads {
+		addEntry(HistoryEntry{Position: upload.Position, Action: record.ActionUpload, Detail: describeAction(&record.State{Action: record.ActionUpload})}, upload)
 	}
 	for _, release := range slices.Concat(outcomes.activated, listPointers(channel.Recent)) {
 		if !isListed[release.Position] {
@@ -123,10 +129,27 @@ func addsCanaries(state *record.State) bool {
 	return len(channel.Canaries) > 0 && (plan == nil || len(plan.Steps) > 0 || channel.Staged.SelectedPosition == state.Position)
 }
 
+// findAnnouncedUpload returns the upload that records[index] has added or changed, or nil.
+func findAnnouncedUpload(records []*record.Record, index int) *record.Release {
+	channelName := records[index].State.ActionChannel
+	var earlierUploads []*record.Release
+	if index > 0 {
+		earlierUploads = records[index-1].State.GetChannel(channelName).ListUploads()
+	}
+	for _, upload := range slices.Backward(records[index].State.GetChannel(channelName).ListUploads()) {
+		if !slices.ContainsFunc(earlierUploads, func(earlier *record.Release) bool {
+			return earlier.Position == upload.Position && earlier.ManifestDigest == upload.ManifestDigest
+		}) {
+			return upload
+		}
+	}
+	return nil
+}
+
 // findActionRelease returns the release that the action of state concerns, or nil.
 func findActionRelease(state *record.State) *record.Release {
 	switch channel := state.GetChannel(state.ActionChannel); {
-	case state.Action == record.ActionUpload:
+	case state.Action == record.ActionUpload && len(channel.ListUploads()) == 1: // Of several, only findAnnouncedUpload can select one.
 		return channel.GetNewestUpload()
 	case state.Action == record.ActionStage, state.Action == record.ActionActivate && addsCanaries(state):
 		return channel.Staged

@@ -56,3 +56,20 @@ func TestReleaseThatIsActivatedAgainIsNoLongerRolledBack(t *testing.T) {
 	history := fixture.NewSnapshot(record.Channel{Active: v3}).DescribeHistory(newRecords(states...), record.DefaultChannel, findOutcome)
 	require.Equal(t, fleetstatus.OutcomeSucceeded, history.Entries[1].Outcome)
 }
+
+func TestHistoryListsEveryRunningUpload(t *testing.T) {
+	both := record.Channel{Publications: fixture.ListPublications(v2, v3)}
+	records := newRecords( // The earlier publication announces its upload second.
+		newChannelState(record.ActionUpload, record.DefaultChannel, record.Channel{Publications: fixture.ListPublications(v3)}),
+		newChannelState(record.ActionUpload, record.DefaultChannel, both))
+	listPositions := func(records []*record.Record) map[string]record.Position {
+		positions := map[string]record.Position{}
+		for _, entry := range fixture.NewSnapshot(both).DescribeHistory(records, record.DefaultChannel, newFinder("")).Entries {
+			require.NotContains(t, positions, entry.Name)
+			positions[entry.Name] = entry.Position
+		}
+		return positions
+	}
+	require.Equal(t, map[string]record.Position{"v3": records[0].State.Position, "v2": records[1].State.Position}, listPositions(records))
+	require.Equal(t, map[string]record.Position{"v2": v2.Position, "v3": v3.Position}, listPositions(nil), "the records are no longer stored")
+}
