@@ -1,6 +1,7 @@
 # Example alert rules. They expect that Prometheus scrapes the metrics-listen
 # address of each tracker as job "rackswarm-tracker". Every tracker reports the
-# whole fleet, so the rules aggregate over trackers.
+# whole fleet, so the rules aggregate over trackers. One that cannot commit may
+# be partitioned, so it does not veto the condition that the others report.
 groups:
   - name: rackswarm
     rules:
@@ -73,7 +74,11 @@ groups:
           summary: The health check fails on {{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }}.
 
       - alert: RackswarmPlanRolledBack
-        expr: max by (channel) (rackswarm_fleet_plan_rolled_back) == 1 unless (max by (channel) (rackswarm_fleet_plan_rolled_back offset 1h) == 1 unless max by (channel) (changes(rackswarm_fleet_plan_rollback_sequence[1h]) or changes(rackswarm_fleet_plan_rolled_back[1h])) > 0)
+        expr: |
+          max by (channel) (rackswarm_fleet_plan_rolled_back) == 1
+          unless (max by (channel) (last_over_time(rackswarm_fleet_plan_rolled_back[1d] offset 1h)) == 1
+            unless max by (channel) (changes(rackswarm_fleet_plan_rollback_sequence[1h]) or changes(rackswarm_fleet_plan_rolled_back[1h])) > 0
+            unless max by (channel) (rackswarm_fleet_plan_rollback_sequence) > max by (channel) (last_over_time(rackswarm_fleet_plan_rollback_sequence[1d] offset 1h)))
         labels: {severity: warning}
         annotations:
           summary: A deployment has failed and rolled back within the last hour. rackswarm releases names it.
@@ -86,14 +91,18 @@ groups:
           summary: Activation has halted. Roll back, or run rackswarm retry-hook or cordon for the failed servers.
 
       - alert: RackswarmRolloutFailed
-        expr: min by (channel) (rackswarm_fleet_rollout_stopped{condition="failed"}) == 1
+        expr: |
+          (min by (channel) (rackswarm_fleet_rollout_stopped{condition="failed"} and on (job, instance) rackswarm_tracker_can_commit == 1)
+            or min by (channel) (rackswarm_fleet_rollout_stopped{condition="failed"})) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A server has failed its hook or its health check, or went silent during its activation. rackswarm status names it.
 
       - alert: RackswarmChannelStalled
-        expr: min by (channel) (rackswarm_fleet_rollout_stopped{condition="stalled"}) == 1
+        expr: |
+          (min by (channel) (rackswarm_fleet_rollout_stopped{condition="stalled"} and on (job, instance) rackswarm_tracker_can_commit == 1)
+            or min by (channel) (rackswarm_fleet_rollout_stopped{condition="stalled"})) == 1
         for: 15m
         labels: {severity: warning}
         annotations:

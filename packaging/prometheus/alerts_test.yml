@@ -156,3 +156,44 @@ tests:
               summary: A deployment has failed and rolled back within the last hour. rackswarm releases names it.
       - eval_time: 90m
         alertname: RackswarmPlanRolledBack
+
+  - name: a missed scrape repeats no alert for an old rollback
+    interval: 1m
+    input_series:
+      - {series: rackswarm_fleet_plan_rolled_back, values: 1x100 stale 1x100}
+      - {series: rackswarm_fleet_plan_rollback_sequence, values: 3x100 stale 3x100}
+    alert_rule_test:
+      - eval_time: 161m
+        alertname: RackswarmPlanRolledBack
+
+  - name: a second rollback during a long outage of the scrapes alerts
+    interval: 1m
+    input_series:
+      - {series: rackswarm_fleet_plan_rolled_back, values: 1x100 _x90 1x100}
+      - {series: rackswarm_fleet_plan_rollback_sequence, values: 3x100 _x90 4x100}
+    alert_rule_test:
+      - eval_time: 200m
+        alertname: RackswarmPlanRolledBack
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A deployment has failed and rolled back within the last hour. rackswarm releases names it.
+
+  - name: a partitioned tracker neither hides a failure nor raises a stall
+    interval: 1m
+    input_series:
+      - {series: 'rackswarm_tracker_can_commit{instance="a"}', values: 1x30}
+      - {series: 'rackswarm_tracker_can_commit{instance="b"}', values: 0x30}
+      - {series: 'rackswarm_fleet_rollout_stopped{instance="a",condition="failed"}', values: 1x30}
+      - {series: 'rackswarm_fleet_rollout_stopped{instance="b",condition="failed"}', values: 0x30}
+      - {series: 'rackswarm_fleet_rollout_stopped{instance="a",condition="stalled"}', values: 0x30}
+      - {series: 'rackswarm_fleet_rollout_stopped{instance="b",condition="stalled"}', values: 1x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: RackswarmRolloutFailed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A server has failed its hook or its health check, or went silent during its activation. rackswarm status names it.
+      - eval_time: 20m
+        alertname: RackswarmChannelStalled

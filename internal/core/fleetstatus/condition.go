@@ -71,7 +71,7 @@ func (r *Rollout) findFault() Condition {
 		return Condition{ConditionFailed, r.describeReasons(failed)}
 	case len(r.ListBlockingFailures()) > 0: // of servers that have left, or are no canaries any more
 		return Condition{ConditionFailed, "the release has failed on " + JoinNames(ListFailureNames(r.ListBlockingFailures()), maxNameCount) + "; run rollback, retry-hook or clear-halt"}
-	case r.StateCounts[StateUnreachable] == len(r.Servers):
+	case r.StateCounts[StateUnreachable] == len(r.Servers) && slices.ContainsFunc(r.Servers, func(server *Node) bool { return !server.IsCordoned }):
 		return Condition{ConditionStalled, "no server is reachable"}
 	case r.IsPaused && unfinishedCount > 0:
 		return Condition{ConditionPaused, r.formatShare(unfinishedCount) + " are waiting for `rackswarm resume`"}

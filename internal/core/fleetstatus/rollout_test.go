@@ -207,3 +207,12 @@ func TestServerWhoseVariantIsNotUploadedYetHasNotFailed(t *testing.T) {
 		require.Equal(t, expected == fleetstatus.ConditionFailed, status.Servers[0].State == fleetstatus.StateFailed)
 	}
 }
+
+func TestCordonedServersStallNoRollout(t *testing.T) {
+	silent := fixture.WithSilence(time.Minute)
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v2}, fixture.NewServer("a", silent), fixture.NewServer("b", silent))
+	snapshot.State.CordonedNames = []string{"a"}
+	require.Equal(t, fleetstatus.ConditionStalled, snapshot.DescribeChannel(record.DefaultChannel).Condition.Kind)
+	snapshot.State.CordonedNames = []string{"a", "b"}
+	require.Equal(t, fleetstatus.ConditionActive, snapshot.DescribeChannel(record.DefaultChannel).Condition.Kind)
+}
