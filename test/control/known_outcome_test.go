@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestEmptiedTrackersFailNoSucceededPublication(t *testing.T) {
@@ -19,18 +19,35 @@ func TestEmptiedTrackersFailNoSucceededPublication(t *testing.T) {
 	require.Empty(t, w.listFailedNames("v2"))
 	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
 	w.runFor(time.Minute)
-	knownissue.ExpectFailure(t, "emptied trackers count unhealthy servers against a publication that has succeeded", w.findRollout("v2").IsHalted())
+	require.Equal(t, rollout.ResultSucceeded, w.findRollout("v2").Result)
+	require.False(t, w.findRollout("v2").HasHalt())
+	require.Empty(t, w.listFailedNames("v2"))
 }
 
-func TestUncordonOfARetiredServerFailsNoPlan(t *testing.T) {
-	w := newWorld(t, 1, nil, 3, 1)
-	w.deployUntilBaking(newRackPlan())
-	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+func TestSuccessOfAnEarlierReleaseEndsNoHalt(t *testing.T) {
+	w := newWorld(t, 1, nil, 4, 1)
+	outdated := w.findServer("r1-0")
+	outdated.stopProcess()
+	w.defects["v2"] = defect{kind: defectFailsHook}
+	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
 	w.runFor(time.Second)
-	w.servers[0].removeFromFleet()
-	w.runFor(10 * time.Second)
-	w.requireCommit(record.ActionUncordon, w.cordonServers())
-	knownissue.ExpectFailure(t, "a silence that began under a cordon fails the plan at the uncordon", w.waitForResult("v2") == rollout.ResultRolledBack)
+	failedNames := w.listFailedNames("v2")
+	for _, each := range w.servers {
+		each.stopProcess()
+	}
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	outdated.startProcess()
+	w.runFor(time.Minute)
+	for _, each := range w.servers[:4] {
+		if !slices.Contains(failedNames, each.config.Self.Name) {
+			each.startProcess()
+		}
+	}
+	w.runFor(quiescenceTime)
+	require.Equal(t, rollout.ResultNone, w.findRollout("v2").Result)
+	require.True(t, w.findRollout("v2").IsHalted())
+	require.Subset(t, w.listFailedNames("v2"), failedNames)
 }
 
 func TestToleratedFailuresHaltNoFallbackAfterTheTrackersAreEmptied(t *testing.T) {
@@ -44,5 +61,5 @@ func TestToleratedFailuresHaltNoFallbackAfterTheTrackersAreEmptied(t *testing.T)
 	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
 	late.startProcess()
 	w.runFor(time.Minute)
-	knownissue.ExpectFailure(t, "emptied trackers forget what an earlier plan has tolerated, and halt its release", late.servedName == "v1")
+	require.Equal(t, "v2", late.servedName)
 }

@@ -17,10 +17,11 @@ const (
 	restoredCause = "failed before the trackers lost their state"
 )
 
-// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel, and the step
-// of its plan. Every server stores and reports a copy, so that a halt outlasts the disks of the trackers and of the failed servers.
+// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel, the step of its plan,
+// and the successes of its active release and its fallback. Every server stores and reports a copy, so that a halt outlasts
+// the disks of the trackers and of the failed servers.
 //
-// Within one epoch, failures and steps are only added. The end of a failure or a plan starts the next epoch, so no earlier copy restores it.
+// Within one epoch, these are only added. The removal of one starts the next epoch, so no earlier copy restores it.
 type FailureBackup string
 
 // decode returns an empty message if b is invalid.
@@ -37,7 +38,7 @@ func (b FailureBackup) supersedes(other FailureBackup) bool {
 	return other == "" || other == b || isBackupSuperseded(other.decode(), b.decode())
 }
 
-// isBackupSuperseded reports whether own has a later epoch than other, or its epoch, its step and all of its failures.
+// isBackupSuperseded reports whether own has a later epoch than other, or its epoch, its step, and all of its successes and failures.
 func isBackupSuperseded(other, own *trackerpb.FailureBackup) bool {
 	if own.GetEpoch() != other.GetEpoch() {
 		return own.GetEpoch() > other.GetEpoch()
@@ -46,7 +47,7 @@ func isBackupSuperseded(other, own *trackerpb.FailureBackup) bool {
 		index := slices.IndexFunc(own.GetRollouts(), func(known *trackerpb.RolloutChange) bool {
 			return proto.Equal(known.GetPosition(), rollout.GetPosition())
 		})
-		if index < 0 || own.GetRollouts()[index].GetStepIndex() < rollout.GetStepIndex() {
+		if index < 0 || own.GetRollouts()[index].GetStepIndex() < rollout.GetStepIndex() || own.GetRollouts()[index].GetResult() != rollout.GetResult() {
 			return false
 		}
 		for _, entry := range rollout.GetEntries() {
@@ -58,7 +59,7 @@ func isBackupSuperseded(other, own *trackerpb.FailureBackup) bool {
 	return true
 }
 
-// restoreFailures adds the failures and the step that only the servers' copies have. It returns the backups of the highest
+// restoreFailures adds the failures, the successes and the step that only the servers' copies have. It returns the backups of the highest
 // epoch among those and Channel.FailureBackup, and so at least one. Unless the trackers have lost state, it changes nothing.
 func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 	own := p.FailureBackup.decode()
@@ -76,21 +77,32 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 		}
 	}
 	for _, backup := range backups {
-		if backup != own && record.DecodePosition(backup.GetHaltClearedPosition()).Compare(p.HaltClearedPosition) >= 0 {
-			for _, encoded := range backup.GetRollouts() {
-				p.restoreEntries(encoded)
+		for _, encoded := range backup.GetRollouts() {
+			switch rollout := p.FindRollout(record.DecodePosition(encoded.GetPosition())); {
+			case backup == own, rollout == nil:
+			case !rollout.PredatesCluster && !p.input.IsNewCluster: // A cluster has lost nothing of a rollout that it has started itself.
+			case Result(encoded.GetResult()) == ResultSucceeded:
+				p.restoreSuccess(rollout, encoded)
+			case rollout.Result == ResultNone && record.DecodePosition(backup.GetHaltClearedPosition()).Compare(p.HaltClearedPosition) >= 0:
+				p.restoreEntries(rollout, encoded)
 			}
 		}
 	}
 	return backups
 }
 
-func (p *pass) restoreEntries(encoded *trackerpb.RolloutChange) {
-	rollout := p.FindRollout(record.DecodePosition(encoded.GetPosition()))
-	// A cluster has lost nothing of a rollout that it has started itself.
-	if rollout == nil || rollout.Result != ResultNone || !rollout.PredatesCluster && !p.input.IsNewCluster {
+// restoreSuccess ends no halt of a rollout whose state the trackers have kept, since encoded may be of a discarded history.
+func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange) {
+	if encoded.GetReleaseName() != rollout.ReleaseName || rollout.IsHalted() && rollout.Position.Compare(p.UnobservedPosition) > 0 {
 		return
 	}
+	rollout.ToleratedCount = max(rollout.ToleratedCount, int(encoded.GetToleratedCount()))
+	if rollout.Result == ResultNone {
+		p.markSucceeded(rollout, len(cmp.Or(findPlan(p.channel, rollout.Position), &record.Plan{}).Steps))
+	}
+}
+
+func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange) {
 	p.restoreReachedStep(rollout, int(encoded.GetStepIndex()))
 	rollout.HaltingCount = cmp.Or(rollout.HaltingCount, min(int(encoded.GetHaltingCount()), len(encoded.GetEntries())))
 	for _, encodedEntry := range encoded.GetEntries() {
@@ -125,6 +137,11 @@ func (p *pass) restoreReachedStep(rollout *Rollout, stepIndex int) {
 // updateFailureBackup derives Channel.FailureBackup. previous is the result of restoreFailures.
 func (p *pass) updateFailureBackup(previous []*trackerpb.FailureBackup) {
 	next := &trackerpb.FailureBackup{Epoch: previous[0].GetEpoch()}
+	for _, release := range []*record.Release{p.channel.Active, GetFallback(p.channel)} {
+		if release != nil {
+			p.backUpSuccess(next, p.FindRollout(release.Position), previous)
+		}
+	}
 	for _, rollout := range slices.Backward(p.Rollouts) {
 		if rollout.Result == ResultNone && (rollout.HasHalt() || rollout.StepIndex > 0 && findPlan(p.channel, rollout.Position) != nil) {
 			p.backUpFailures(next, rollout)
@@ -135,6 +152,23 @@ func (p *pass) updateFailureBackup(previous []*trackerpb.FailureBackup) {
 	}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(next) // Its strings come from valid messages.
 	p.FailureBackup = FailureBackup(encoded)
+}
+
+// backUpSuccess adds the success of rollout to backup, unless nothing could halt it, as in a fleet without hooks. One that previous has stays.
+func (p *pass) backUpSuccess(backup *trackerpb.FailureBackup, rollout *Rollout, previous []*trackerpb.FailureBackup) {
+	if rollout.Result != ResultSucceeded || p.isTrusted(rollout) {
+		return
+	}
+	hasRollout := func(earlier *trackerpb.FailureBackup) bool {
+		return slices.ContainsFunc(earlier.GetRollouts(), func(encoded *trackerpb.RolloutChange) bool {
+			return record.DecodePosition(encoded.GetPosition()) == rollout.Position
+		})
+	}
+	if len(rollout.Entries) > 0 || slices.ContainsFunc(previous, hasRollout) {
+		backup.Rollouts = append(backup.Rollouts, &trackerpb.RolloutChange{
+			Position: record.EncodeOptionalPosition(rollout.Position), ReleaseName: rollout.ReleaseName, Result: uint32(rollout.Result), ToleratedCount: uint32(rollout.ToleratedCount),
+		})
+	}
 }
 
 // backUpFailures adds the step of rollout to backup, and during a halt its definite failures, up to MaxFailureBackupSize.

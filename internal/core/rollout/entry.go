@@ -146,12 +146,20 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 		entry.Presence = PresenceReporting
 	case server.HasDeparted && entry.Phase == PhaseObserved:
 		entry.Presence, entry.HadRelease = PresenceDeparted, false
+	case server.isAbsent() && p.isObservedUnderCordon(server.Name, entry):
+		entry.Phase, entry.Presence = PhaseAbsent, PresenceReporting
 	case server.SilentTime >= LossTimeout:
 		entry.Presence = PresenceLost
 	case server.isAbsent():
 		entry.Presence = max(entry.Presence, PresenceSilent)
 	}
 	return entry
+}
+
+// isObservedUnderCordon reports whether a silence that begins now is maintenance. The server then counts like
+// one that is down before its turn, also after uncordon. A silence during a hook, or from before the cordon, still counts.
+func (p *pass) isObservedUnderCordon(nodeName string, entry Entry) bool {
+	return entry.Phase == PhaseObserved && entry.Cause == "" && !entry.IsSilent() && !entry.IsExempt && p.fleet.IsCordoned(nodeName)
 }
 
 // applyActivationProgress records the switch of a granted server, and ends the grant of one that no pass has seen healthy after its hook.

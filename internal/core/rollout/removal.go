@@ -19,6 +19,8 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 		return Entry{}
 	case entry.Phase == PhaseObserved && hasLeftCleanly && p.isInRunningPlan(p.channel, rollout.Position):
 		entry.Presence, entry.HadRelease = PresenceDeparted, false // It still counts among the servers of its step.
+	case !hasLeftCleanly && p.isObservedUnderCordon(nodeName, entry):
+		entry.Phase = PhaseAbsent
 	case entry.isMonitored() && !hasLeftCleanly:
 		if entry.Presence = max(entry.Presence, PresenceSilent); cause == membership.RemovalRequested || p.input.ListeningTime >= LossTimeout {
 			entry.Presence = PresenceLost

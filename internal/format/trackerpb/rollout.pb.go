@@ -740,11 +740,12 @@ func (x *ChannelChange) GetFailureBackup() []byte {
 // FailureBackup has the definite failures behind the halts of a channel, and the step of its plan. Every server stores and reports a copy.
 type FailureBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Grows whenever a failure or a plan leaves the backup.
+	// Grows whenever a failure, a plan or a success leaves the backup.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A later clear-halt ends the failures.
 	HaltClearedPosition *recordpb.Position `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
 	// Each has only its position, step_index, halting_count and entries. An entry's cause is empty or "-".
+	// A success has only its position, release_name, result and tolerated_count.
 	Rollouts      []*RolloutChange `protobuf:"bytes,3,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,71 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+)
+
+func TestUncordonOfARetiredServerFailsNoPlan(t *testing.T) {
+	for name, test := range map[string]struct{ stop, restart func(*server) }{
+		"removed":    {(*server).removeFromFleet, func(*server) {}},
+		"down":       {(*server).killProcess, func(*server) {}},
+		"rebooted":   {(*server).killProcess, (*server).startProcess},
+		"empty disk": {(*server).killProcess, (*server).restartWithEmptyDisk},
+	} {
+		w, plan := newWorld(t, 1, nil, 3, 1), newRackPlan()
+		plan.BakeDuration = 5 * time.Minute
+		w.deployUntilBaking(plan)
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		w.runFor(time.Second)
+		test.stop(w.servers[0])
+		w.runFor(2 * rollout.LossTimeout)
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		w.runFor(time.Second)
+		test.restart(w.servers[0])
+		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), name)
+	}
+}
+
+func TestCrashOutsideACordonFailsThePlan(t *testing.T) {
+	for _, isBeforeCordon := range []bool{true, false} {
+		w, plan := newWorld(t, 1, nil, 3, 1), newRackPlan()
+		plan.BakeDuration = 5 * time.Minute
+		w.deployUntilBaking(plan)
+		if isBeforeCordon {
+			w.servers[0].killProcess()
+			w.runFor(2 * rollout.SilenceTimeout)
+		}
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		w.runFor(time.Second)
+		w.servers[0].killProcess()
+		w.runFor(2 * rollout.LossTimeout)
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		if !isBeforeCordon {
+			w.servers[0].startProcess()
+			w.runFor(10 * time.Second)
+			require.Empty(t, w.listFailedNames("v2"))
+			w.servers[0].killProcess()
+		}
+		require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"), "before the cordon: %t", isBeforeCordon)
+	}
+}
+
+func TestStepDoesNotPassOnAServerThatIsDownSinceItsCordon(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 1)
+	w.deployUntilBaking(newRackPlan())
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.runFor(time.Second)
+	w.servers[0].killProcess()
+	w.runFor(2 * rollout.SilenceTimeout)
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	w.runFor(quiescenceTime)
+	require.Equal(t, "v1", w.servers[1].servedName)
+	require.Zero(t, w.findRollout("v2").StepIndex)
+	w.servers[0].startProcess()
+	w.requireSuccess("v2")
+}
