@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -102,7 +103,7 @@ func Open(config Config) (*Activator, error) {
 	a.backup, a.gapPosition = a.loadBackup(), a.stored.GapPosition
 	a.killInterruptedHook(&a.stored)
 	markerPath := filepath.Join(config.StateDirectory, "probation-"+config.Channel+".json")
-	a.startMachine(migrateCrashMarker(a.stored.State, markerPath), config.IsRestored)
+	a.startMachine(migrateCrashMarker(a.migrateFailedUndrain(a.stored), markerPath), config.IsRestored)
 	if a.commitChanges(); *a.saveError.Load() == nil {
 		_ = os.Remove(markerPath) // usually absent
 	}
@@ -149,7 +150,7 @@ func (a *Activator) Wake() { a.wake.Notify() }
 // Run performs the machine's actions and health checks until ctx ends. It then awaits them, and stores the clean exit.
 func (a *Activator) Run(ctx context.Context) {
 	var action worker[activationstate.Result]
-	var healthChecks worker[string]
+	var healthChecks worker[checkResult]
 	for hasHookEnded := false; ctx.Err() == nil; {
 		next := a.decide()
 		if hasHookEnded {
@@ -181,8 +182,8 @@ func (a *Activator) Run(ctx context.Context) {
 				a.machine.AbortAttempt(hungSwitchCause)
 			}
 			hasHookEnded, a.hookRunID = a.hookRunID != "", ""
-		case failureCause := <-healthChecks.results:
-			a.machine.ApplyHealthCheck(failureCause)
+		case result := <-healthChecks.results:
+			a.applyCheckResult(result)
 		case <-a.wake:
 		case <-ctx.Done():
 		}
@@ -220,7 +221,11 @@ func (a *Activator) decide() activationstate.Action {
 // commitChanges stores the machine's state, and then publishes the machine. The next call repeats a failed write.
 func (a *Activator) commitChanges() {
 	var err error
-	if next := (history{State: a.machine.State, HookRunID: a.hookRunID, BlockedHookID: *a.blockedHookID.Load(), GapPosition: a.gapPosition}); !reflect.DeepEqual(next, a.stored) {
+	next := history{
+		State: a.machine.State, HookRunID: a.hookRunID, BlockedHookID: *a.blockedHookID.Load(), GapPosition: a.gapPosition,
+		IsUndrainKnown: a.machine.HookState == fleetstatus.HookFailed,
+	}
+	if !reflect.DeepEqual(next, a.stored) {
 		if err = next.write(a.historyPath); err == nil {
 			a.stored = next
 		} else if *a.saveError.Load() == nil {

@@ -33,6 +33,7 @@ type testServer struct {
 	hook         Hook
 	beforeSwitch func()
 	changed      wakeup.Signal
+	others       []*Activator // of other channels
 }
 
 func newTestServer(t *testing.T, hookCommand string) *testServer {
@@ -44,7 +45,7 @@ func (s *testServer) PrepareDecision(*activationstate.Machine) activationstate.I
 	return s.inputs
 }
 
-func (s *testServer) ListActivators() []*Activator { return nil }
+func (s *testServer) ListActivators() []*Activator { return s.others }
 
 func (s *testServer) GetReleasePath(manifest.Digest) string { return s.directory }
 

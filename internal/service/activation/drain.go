@@ -83,6 +83,7 @@ func (a *Activator) InheritDrains(hasActivator func(channel string) bool) error 
 			continue
 		}
 		stored, _ := readHistoryFile(path, manifest.Digest{}) // empty after an error
+		stored.State, stored.IsUndrainKnown = a.migrateFailedUndrain(stored), true
 		if !stored.State.IsDrained && !stored.State.HasFailedUndrain {
 			continue
 		}

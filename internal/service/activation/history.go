@@ -37,6 +37,8 @@ type history struct {
 	HookRunID string `json:"hook_run_id,omitempty"`
 	// BlockedHookID is the hookInput.id of a cancelled run with a process that has outlived SIGKILL, until that has ended.
 	BlockedHookID string `json:"blocked_hook_id,omitempty"`
+	// IsUndrainKnown accompanies a failed hook, except in files of versions without State.HasFailedUndrain.
+	IsUndrainKnown bool `json:"is_undrain_known,omitzero"`
 	// GapPosition is nil unless the file was once lost, damaged or outdated. Activations after that position may be missing.
 	GapPosition *record.Position `json:"gap_position,omitempty"`
 }

@@ -98,3 +98,11 @@ func migrateCrashMarker(state activationstate.State, path string) activationstat
 	}
 	return state
 }
+
+// migrateFailedUndrain returns stored.State. It assumes that a failed hook of a version without HasFailedUndrain has left the server drained.
+func (a *Activator) migrateFailedUndrain(stored history) activationstate.State {
+	if stored.State.HookState == fleetstatus.HookFailed && !stored.IsUndrainKnown && a.config.Hook.PreActivationCommand != "" {
+		stored.State.HasFailedUndrain = true
+	}
+	return stored.State
+}

@@ -51,3 +51,26 @@ func TestCrashMarkerOfFormat3BecomesAFault(t *testing.T) {
 	require.Equal(t, "v1", server.openActivator().GetMachine().Fault.ReleaseName)
 	require.NoFileExists(t, markerPath)
 }
+
+func TestFailedHookOfAnEarlierVersionHasLeftItsDrain(t *testing.T) {
+	for _, channel := range []string{"default", "unsubscribed"} {
+		for _, test := range []struct {
+			drainCommand             string
+			isUndrainKnown, expected bool
+		}{{"true", false, true}, {"true", true, false}, {"", false, false}} {
+			server := newTestServer(t, "false")
+			server.hook.PreActivationCommand = test.drainCommand
+			stored := history{State: server.activateRelease("v1").State, IsUndrainKnown: test.isUndrainKnown}
+			stored.State.HasFailedUndrain = false
+			require.NoError(t, history{}.write(server.getHistoryPath()))
+			require.NoError(t, stored.write(getHistoryPath(server.directory, channel)))
+			for _, expected := range []bool{test.expected, false} {
+				activator := server.openActivator()
+				require.NoError(t, activator.InheritDrains(func(name string) bool { return name == "default" }))
+				require.Equal(t, expected, activator.GetMachine().HasFailedUndrain, "%s: %+v", channel, test)
+				activator.machine.HasFailedUndrain = false // as after the hook of another channel
+				activator.commitChanges()
+			}
+		}
+	}
+}
