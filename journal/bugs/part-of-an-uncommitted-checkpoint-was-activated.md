@@ -12,6 +12,6 @@ For a bucket or a hub, `publish` reads the metadata above the prefix, and metada
 
 **What failed.** The first version took an empty listing without any element for a fault, which failed every publication from such a store (`TestUnlistedParentOfAPrefixIsNoError`).
 
-**Cost and limits.** One `stat`, or one concurrent listing, for each such directory. Metadata that the credentials may not list is not read.
+**Cost and limits.** One `stat`, or one concurrent listing, for each such directory. Metadata that the credentials may not list or read is ignored.
 
 **Tests.** `TestPartOfAnUncommittedOrbaxCheckpointIsRefused`, `TestPrefixWithinAnUncommittedOrbaxCheckpointIsRefused`, `TestHubDirectoryWithinAnUncommittedOrbaxCheckpointIsRefused`.

@@ -2,7 +2,9 @@ package chunking
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -45,7 +47,9 @@ func (b bucketTree) checkUnlistedCheckpoints(ctx context.Context, objects map[st
 		if path.Base(key) != orbaxMetadataName || len(metadata) == 0 {
 			continue
 		}
-		if err := b.bucket.ReadObject(ctx, unlisted[key], 0, metadata); err != nil {
+		if err := b.bucket.ReadObject(ctx, unlisted[key], 0, metadata); errors.Is(err, fs.ErrPermission) {
+			continue // A policy may permit only the files of the release.
+		} else if err != nil {
 			return fmt.Errorf("read %q: %w", key, err)
 		}
 		if !uncommittedCheckpoint.Match(metadata) {

@@ -256,6 +256,8 @@ func (b *s3Bucket) requestRange(ctx context.Context, object chunking.Object, off
 			return nil, chunking.ErrSourceChanged
 		case http.StatusNotFound:
 			return nil, fs.ErrNotExist
+		case http.StatusForbidden:
+			return nil, fmt.Errorf("%w: %w", fs.ErrPermission, err)
 		}
 	}
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/chunking"
 )
 
 func TestUnlistedParentOfAPrefixIsNoError(t *testing.T) {
@@ -24,4 +26,16 @@ func TestUnlistedParentOfAPrefixIsNoError(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Empty(t, objects, name)
 	}
+}
+
+func TestUnreadableCheckpointMetadataAboveAPrefixIsNoError(t *testing.T) {
+	bucket := openTestBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+		key := request.URL.Query().Get("prefix")
+		if key == "run/" {
+			key += "model"
+		}
+		newListingHandler("<Contents><Key>"+key+`</Key><Size>10000</Size><ETag>"v1"</ETag></Contents>`)(writer, request)
+	}, newObjectHandler(testContent, `"v1"`, ""))
+	_, err := chunking.ListBucket(t.Context(), bucket, chunking.ListOptions{})
+	require.NoError(t, err)
 }

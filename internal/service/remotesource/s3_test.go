@@ -29,6 +29,7 @@ func openTestBucket(t *testing.T, serveListing, serveObject http.HandlerFunc) *s
 	mux := http.NewServeMux()
 	mux.Handle("GET /models", serveListing)
 	mux.Handle("GET /models/run/model", serveObject)
+	mux.HandleFunc("GET /models/{keyAbovePrefix}", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusForbidden) })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	for _, variable := range os.Environ() {
