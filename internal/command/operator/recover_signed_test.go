@@ -124,6 +124,19 @@ func TestRecoveryKeepsTheRestrictionsThatTheOtherSideHasNotContradicted(t *testi
 	require.Equal(t, []string{"added", "unchanged"}, actual.CordonedNames)
 }
 
+func TestRecoveryKeepsTheCommandsThatTheOtherSideHasNotContradicted(t *testing.T) {
+	signer, common := newTestSigner(t)
+	limits := record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5, SiteLinkBitsPerSecond: 5}
+	common = signer.applyChanges(common, commitTo(record.DefaultChannel, "v1", false), setLimits(limits, "x", "y"))
+	discarded := signer.applyChanges(common, editChannel(record.DefaultChannel, (*channelEdit).clearHalt), setLimits(record.Limits{SiteLinkBitsPerSecond: 9}, "y"))
+	actual := signer.recoverHistories(signer.recoverHistories(common), discarded).State
+	require.Contains(t, []record.Limits{discarded.State.Limits, limits}, actual.Limits)
+	require.Contains(t, [][]string{{"y"}, {"x", "y"}}, actual.CordonedNames)
+	require.Equal(t, "v1", actual.GetChannel(record.DefaultChannel).Active.Name)
+	knownissue.ExpectFailure(t, "a recovery ends the resume, the higher cap, the uncordon and the clear-halt of a discarded history",
+		actual.Limits == limits && len(actual.CordonedNames) == 2 && actual.GetChannel(record.DefaultChannel).HaltClearedPosition == record.Position{})
+}
+
 func TestRecoveryRestoresNoLiftedRestrictionIfTheForkIsPruned(t *testing.T) {
 	signer, common := newTestSigner(t)
 	common = signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5}, "lifted"), keepState)

@@ -58,3 +58,21 @@ func TestRollbackFromAReleaseWithdrawsNoLaterOne(t *testing.T) {
 		require.Equal(t, test.isNeeded, isNeeded, name)
 	}
 }
+
+func TestRollbackFromAReleaseMayTargetALaterOne(t *testing.T) {
+	t.Parallel()
+	v1, v2 := &record.Release{Name: "v1"}, &record.Release{Name: "v2"}
+	state := &record.State{ActionChannel: record.DefaultChannel}
+	for _, name := range []string{"v1", "v2"} {
+		state.Names = state.Names.Bind(record.DefaultChannel, record.Release{Name: name, ManifestDigest: [32]byte{1}})
+	}
+	for name, current := range map[string]record.Channel{
+		"active": {Active: v2, Staged: v1},
+		"canary": {Staged: v1, EarlierCanaries: []record.EarlierCanary{{Release: *v2, Selectors: []record.Selector{{Server: "canary"}}}}},
+	} {
+		channel := &channelEdit{Channel: current, next: state, getSnapshot: func() *fleetstatus.Snapshot { return nil }}
+		isNeeded, err := channel.checkNewestRelease("v1", "v2")
+		require.NoError(t, err, name)
+		require.True(t, isNeeded, name)
+	}
+}

@@ -113,3 +113,30 @@ func TestZipArchiveInACompressedStreamIsComparedWithItsChecksums(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredZipArchiveIsRefusedOnlyForDefiniteDamage(t *testing.T) {
+	scanner, _ := createScannedFleet(t)
+	content := generateRandomBytes(100_000)
+	var withoutChecksum bytes.Buffer
+	writer, size := zip.NewWriter(&withoutChecksum), uint64(len(content))
+	member, err := writer.CreateRaw(&zip.FileHeader{Name: "model/data/0", CompressedSize64: size, UncompressedSize64: size})
+	require.NoError(t, err)
+	_, err = member.Write(content)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	truncated := encodeZip(t, zip.Store, "weights.npy", content)[:50_000]
+	for name, test := range map[string]struct {
+		inner    []byte
+		expected bool
+	}{
+		"without-checksum.pt": {withoutChecksum.Bytes(), false},
+		"deflated.npz":        {encodeZip(t, zip.Deflate, "weights.npy", content), false},
+		"truncated.zip":       {truncated, true},
+		"volume.zip.001":      {truncated, false},
+	} {
+		outer := encodeZip(t, zip.Store, name, test.inner)
+		isDamaged, err := scanner.InspectFile(t.Context(), "model.keras", io.NewSectionReader(bytes.NewReader(outer), 0, int64(len(outer))))
+		require.NoError(t, err, name)
+		require.Equal(t, test.expected, isDamaged, name)
+	}
+}

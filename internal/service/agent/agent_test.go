@@ -219,13 +219,16 @@ func TestPauseHoldsASealedReleaseButNotARollback(t *testing.T) {
 
 	a.state.Limits.IsPaused = true
 	a.applyRecord(channel, record.Channel{Active: staged, Publications: newPublications(a.nameRelease("v4"))})
-	var report *fleetstatus.ChannelReport
-	a.waitUntil("the upload reports the pause", func() bool { // It may be deferred behind v3 for one more pass.
-		report = a.getChannelReport(channel)
-		return report.Releases[1].Reason == replica.ReasonPaused
+	reports := []*fleetstatus.ChannelReport{a.getChannelReport(channel)}
+	a.waitUntil("the upload has a reason", func() bool { // It has none while it is deferred behind v3 for one more pass.
+		reports = append(reports, a.getChannelReport(channel))
+		return reports[len(reports)-1].Releases[1].Reason != ""
 	})
-	require.Equal(t, "v2", report.ActiveRelease)
-	require.Equal(t, replica.ReasonPaused, report.Reason)
+	for _, report := range reports {
+		require.Equal(t, "v2", report.ActiveRelease)
+		require.Equal(t, replica.ReasonPaused, report.Reason)
+		require.Contains(t, []string{"", replica.ReasonPaused}, report.Releases[1].Reason)
+	}
 
 	rollback := a.nameRelease("v1")
 	rollback.IsRollback = true

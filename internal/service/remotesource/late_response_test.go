@@ -28,12 +28,12 @@ func TestDocumentAfterDocumentTimeoutIsFetched(t *testing.T) {
 
 func TestBodyAfterBodyTimeoutIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 130*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
 		require.NoError(t, new(retrier).readWithRetries(ctx, 0, make([]byte, 1), func(ctx context.Context, _ int64, size int) (io.ReadCloser, error) {
 			reader, writer := io.Pipe()
 			go func() {
-				if wakeup.Sleep(ctx, bodyTimeout+time.Second) {
+				if wakeup.Sleep(ctx, 4*bodyTimeout+time.Second) {
 					_, _ = writer.Write(make([]byte, size))
 				}
 				writer.CloseWithError(ctx.Err())
