@@ -42,6 +42,8 @@ type RecoveryOptions struct {
 	voters record.Voters
 	// records are those of all histories, if there are several.
 	records []*record.Record
+	// evidence is empty unless a plan may have rolled back, or there are Releases.
+	evidence planEvidence
 	// hasEmptiedMember is set if a member that stays in the group has an empty or restored disk.
 	hasEmptiedMember bool
 }
@@ -83,7 +85,7 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 	}
 	recovery := &Recovery{Selected: heads[0]}
 	if headError == nil && len(heads) == 1 && !found.hasBetterAddress() && options.Rotation == nil {
-		evidence := found.readPlanEvidence(ctx, heads)
+		evidence := found.readPlanEvidence(ctx, heads, false)
 		recovery.Committed, err = o.issueRecord(ctx, func(next *record.State) error {
 			return errors.Join(keepState(next), checkSelectionInEffect(evidence.applyRollbacks(heads)[0], options))
 		})
@@ -97,12 +99,12 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 		recovery.AbsentServerCount = min(recovery.AbsentServerCount, tracker.Head.ServerCount-tracker.Head.ReachableServerCount)
 	}
 	heads = found.addPending(heads)
-	evidence := found.readPlanEvidence(ctx, heads)
-	heads = evidence.applyRollbacks(heads)
+	options.evidence = found.readPlanEvidence(ctx, heads, len(options.Releases) > 0)
+	heads = options.evidence.applyRollbacks(heads)
 	if len(heads) > 1 {
 		options.records = o.trackers.ListRecordsOfAllHistories(ctx, found.answered)
 	}
-	if recovery.Selected, recovery.Histories, err = resolveSelection(heads, evidence, options); err != nil {
+	if recovery.Selected, recovery.Histories, err = resolveSelection(heads, options.evidence, options); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	prepared, err := o.prepareRecovery(ctx, found, recovery.Selected, heads, options)
@@ -193,7 +195,7 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 			return nil
 		}
 		keepRestrictions(next, selected, heads, options.records)
-		return discardHistories(next, selected, heads, options.Releases)
+		return discardHistories(next, selected, heads, options)
 	}
 	if options.Rotation != nil {
 		return o.prepareRotation(ctx, options.Rotation, parent, nil, startEpoch)

@@ -12,12 +12,26 @@ import (
 // planEvidence holds the snapshots of the trackers of every history. Only they show the result of a plan, since no record follows its rollback.
 type planEvidence []*fleetstatus.Snapshot
 
-// readPlanEvidence returns nil unless one of heads has a plan that may have rolled back.
-func (d *trackerDiscovery) readPlanEvidence(ctx context.Context, heads []*record.Record) planEvidence {
-	if !slices.ContainsFunc(heads, func(head *record.Record) bool { return len(planEvidence{}.listPossibleRollbacks(head)) > 0 }) {
+// readPlanEvidence returns nil unless one of heads has a plan that may have rolled back, or hasChoice is set for a --release.
+func (d *trackerDiscovery) readPlanEvidence(ctx context.Context, heads []*record.Record, hasChoice bool) planEvidence {
+	if !hasChoice && !slices.ContainsFunc(heads, func(head *record.Record) bool { return len(planEvidence{}.listPossibleRollbacks(head)) > 0 }) {
 		return nil
 	}
 	return d.client.ListSnapshots(ctx, d.answered)
+}
+
+// describeReplacement returns how the active rollout of selected ends if successor replaces it. It has no outcome unless a tracker of that history has answered.
+func (e planEvidence) describeReplacement(selected *record.Record, channelName string, successor *record.Release) record.PastRollout {
+	replaced := selected.State.GetChannel(channelName).Active
+	past := record.PastRollout{Release: *replaced}
+	for _, snapshot := range e {
+		if snapshot.State.Trackers.ID == selected.State.Trackers.ID && !past.IsGood {
+			copied := *snapshot
+			copied.State = selected.State
+			past = copied.DescribeRollout(channelName, replaced).DescribeReplacement(successor)
+		}
+	}
+	return past
 }
 
 // hasRolledBack reports whether a controller or a server shows the rollback of the plan of release.

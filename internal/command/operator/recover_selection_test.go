@@ -55,7 +55,7 @@ func recoverTestHistories(options RecoveryOptions, histories ...*testHistory) (r
 	}
 	next := selected.State.Clone()
 	next.Position = record.Position{Generation: heads[0].State.Position.Generation, Epoch: 1, Sequence: 1}
-	err = discardHistories(&next, selected, heads, options.Releases)
+	err = discardHistories(&next, selected, heads, options)
 	return next, err
 }
 

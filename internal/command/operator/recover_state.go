@@ -1,21 +1,16 @@
 package operator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
-// movedNonceStep separates the positions of the releases that one recovery moves. A plan's rollback takes the nonce between two.
-const movedNonceStep = 2
-
 // discardHistories makes next, which has the state of selected, a descendant of each of heads. From the other
-// heads it takes only revocations, releases and their names. releases are as in RecoveryOptions. It performs no I/O.
-func discardHistories(next *record.State, selected *record.Record, heads []*record.Record, releases []string) error {
+// heads it takes only revocations, releases and their names. It performs no I/O.
+func discardHistories(next *record.State, selected *record.Record, heads []*record.Record, options RecoveryOptions) error {
 	next.Lineage, next.SelectedHistoryID = record.NewLineage(heads...), selected.GetHistoryID()
 	next.Position.Nonce = max(next.Position.Nonce, movedNonceStep*(record.MaxEarlierCanaryCount+2))
 	discarded, revokedSerials := slices.DeleteFunc(slices.Clone(heads), func(head *record.Record) bool { return head == selected }), selected.RevokedSerials
@@ -26,7 +21,7 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 			revokedSerials, next.RevocationList = union, append(next.RevocationList, head.State.RevocationList...)
 		}
 	}
-	releaseNames, err := parseReleaseChoices(listChannelNames(heads), releases)
+	releaseNames, err := parseReleaseChoices(listChannelNames(heads), options.Releases)
 	problems := []error{err}
 	for _, name := range listChannelNames(heads) {
 		var versions []record.Channel
@@ -41,7 +36,7 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 			lastActivation = selectHigherPosition(lastActivation, computeActivationBound(selected, name))
 		}
 		problems = append(problems, editChannel(name, func(channel *channelEdit) error {
-			return channel.discardVersions(versions, selected.State.Names, releaseNames[name], lastActivation)
+			return channel.discardVersions(selected, versions, releaseNames[name], lastActivation, options)
 		})(next))
 	}
 	next.Names = next.Names.MarkDiscarded(selected.State.Names, discardedNames, next.Position)
@@ -52,25 +47,9 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 	return errors.Join(problems...)
 }
 
-// computeActivationBound returns a position above which no server that follows head has activated a release of the channel called name.
-func computeActivationBound(head *record.Record, name string) (bound record.Position) {
-	channel := head.State.GetChannel(name)
-	if getTarget(channel) == nil { // The channel may have been removed.
-		return head.State.Position
-	}
-	for _, release := range channel.Recent {
-		bound = selectHigherPosition(bound, release.Position)
-	}
-	return selectHigherPosition(bound, cmp.Or(channel.GetPlanRollback(), getTarget(channel)).Position)
-}
-
-func selectHigherPosition(a, b record.Position) record.Position {
-	return slices.MaxFunc([]record.Position{a, b}, record.Position.Compare)
-}
-
 // discardVersions adds the releases of versions to c, and activates the one called releaseName, unless that is empty.
-// selectedNames are the names of the selected history. Servers may have activated releases up to lastActivation.
-func (c *channelEdit) discardVersions(versions []record.Channel, selectedNames record.NameTable, releaseName string, lastActivation record.Position) error {
+// selected is the head of the history of c. Servers may have activated releases up to lastActivation.
+func (c *channelEdit) discardVersions(selected *record.Record, versions []record.Channel, releaseName string, lastActivation record.Position, options RecoveryOptions) error {
 	own := c.Channel
 	allVersions := append([]record.Channel{own}, versions...)
 	releases := c.bindReleases(allVersions)
@@ -78,17 +57,20 @@ func (c *channelEdit) discardVersions(versions []record.Channel, selectedNames r
 		if err := c.selectRelease(releases, releaseName); err != nil {
 			return err
 		}
+		if own.Active != nil && !isSameRelease(own.Active, c.Active) {
+			c.AddPastRollout(options.evidence.describeReplacement(selected, c.next.ActionChannel, c.Active))
+		}
 	}
 	// Nodes delete the releases of a channel that has none active or staged.
 	if index := slices.IndexFunc(releases, func(release record.Release) bool {
-		binding, _ := selectedNames.FindBinding(c.next.ActionChannel, release.Name)
+		binding, _ := selected.State.Names.FindBinding(c.next.ActionChannel, release.Name)
 		return !binding.HasContent()
 	}); index >= 0 && getTarget(c.Channel) == nil {
 		c.Staged = new(releases[index])
 		c.Staged.IsRollback = false
 	}
 	c.endPublications(allVersions)
-	c.moveReleasesAbove(lastActivation)
+	c.updateMoves(listSelectedPositions(selected, options.records, c.next.ActionChannel), c.moveReleasesAbove(lastActivation, releaseName != ""))
 	if releaseName != "" {
 		c.keepLastRollback(own)
 	}
@@ -153,48 +135,6 @@ func (c *channelEdit) selectRelease(releases []record.Release, name string) erro
 	}
 	c.Active, c.Canaries, c.EarlierCanaries = &selected, nil, nil
 	return nil
-}
-
-// moveReleasesAbove gives the releases that servers are to run new positions, in the same order, if the lowest is below lastActivation.
-// A server switches only to a release above its last activation.
-func (c *channelEdit) moveReleasesAbove(lastActivation record.Position) {
-	if lowest := cmp.Or(c.Active, c.Staged); lowest == nil || lowest.Position.Compare(lastActivation) >= 0 {
-		return
-	}
-	position, plan := c.next.Position, c.GetPlan()
-	moveRelease := func(release record.Release) *record.Release {
-		if c.RehashPosition == release.Position {
-			c.RehashPosition = position
-		}
-		release.Position, release.ContinuedPosition = position, release.Position
-		position.Nonce -= movedNonceStep
-		return &release
-	}
-	if c.Staged != nil {
-		c.Staged = moveRelease(*c.Staged)
-	}
-	for index, canary := range c.EarlierCanaries {
-		c.EarlierCanaries[index].Release = *moveRelease(canary.Release)
-	}
-	if c.Active != nil {
-		c.Active = moveRelease(*c.Active)
-	}
-	if plan != nil {
-		c.Plan = new(*plan)
-		c.Plan.ReleasePosition = c.Active.Position
-	}
-	// A step or a halt may withhold the active release from a server with a discarded one.
-	fallback := rollout.GetFallback(c.Channel)
-	if fallback == nil {
-		return
-	}
-	moved := moveRelease(*fallback)
-	moved.IsRollback = false // Only a rollback that is still in effect passes a pause.
-	if plan != nil {
-		c.Plan.Fallback = moved
-	} else if index := slices.IndexFunc(c.PastRollouts, func(past record.PastRollout) bool { return past.Release.Position == fallback.Position }); index >= 0 && c.PastRollouts[index].IsGood {
-		c.AddPastRollout(record.PastRollout{Release: *moved, Outcome: c.PastRollouts[index].Outcome, IsGood: true})
-	}
 }
 
 // endPublications ends the publications of versions, so that no repetition replaces a later release. Those of a version

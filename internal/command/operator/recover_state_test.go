@@ -242,7 +242,7 @@ func TestRecoveryMarksOnlyTheDiscardedSelectionOfACommonRelease(t *testing.T) {
 	next := selected.Clone()
 	next.Position = record.Position{Epoch: 2, Sequence: 1}
 	heads := []*record.Record{selected.buildHead(), discarded.publishRelease("v1", "1").buildHead()}
-	require.NoError(t, discardHistories(&next, heads[0], heads, nil))
+	require.NoError(t, discardHistories(&next, heads[0], heads, RecoveryOptions{}))
 	var isDiscarded []bool
 	for _, release := range discarded.GetChannel(record.DefaultChannel).Recent {
 		isDiscarded = append(isDiscarded, next.Names.IndexDiscardMarkers().IsDiscarded(record.DefaultChannel, &release))

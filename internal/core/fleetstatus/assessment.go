@@ -89,7 +89,7 @@ func (r *Rollout) countResults() (counts resultCounts) {
 			counts.unreachable++
 		case server.HasFailed, server.local.FailedPosition == r.Release.Position, server.IsSwitched && server.IsUnhealthy():
 			counts.failed++
-		case server.Phase == PhaseActive, server.hasLoadedRelease():
+		case server.Phase == PhaseActive, server.hasLoadedRelease(), r.runsEarlierPosition(server):
 			counts.succeeded++
 		case server.IsCordoned, server.Source.IsReachable && server.ActiveRelease == "" && server.Phase == PhaseDownloading:
 		case server.Source.IsReachable:
@@ -103,6 +103,12 @@ func (r *Rollout) countResults() (counts resultCounts) {
 
 // hasLoadedRelease reports whether the release is the server's current one, and its activation has succeeded.
 func (n *Node) hasLoadedRelease() bool { return n.IsSwitched && n.local.ToControllerReport().IsLoaded }
+
+// runsEarlierPosition reports whether server is healthy on the release, at a position from which a recovery has moved that.
+func (r *Rollout) runsEarlierPosition(server *Node) bool {
+	return server.Source.IsReachable && server.local.ActivePosition != r.Release.Position &&
+		r.controlled.channel.TranslatePosition(server.local.ActivePosition) == r.Release.Position && server.local.ToControllerReport().IsHealthy()
+}
 
 // hasSucceededExceptOnCanaries reports whether the rollout has succeeded, if the servers that have skipped it count as unavailable.
 func (r *Rollout) hasSucceededExceptOnCanaries() bool {

@@ -9,6 +9,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -145,4 +146,17 @@ func TestReleaseOfADiscardedHistoryIsNoRollbackTarget(t *testing.T) {
 		h.records = slices.DeleteFunc(h.records, func(stored *record.Record) bool { return stored == selected && !isHeadStored })
 		require.Equal(t, "v2", newFailedSnapshot(recovery).DescribeDeployment(h.records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeSucceeded)).RollbackTarget)
 	}
+}
+
+func TestHealthyServerAtAnEarlierPositionCountsForAMovedRelease(t *testing.T) {
+	earlier := fixture.NewRelease("v2", 0)
+	moved := moveRelease(*earlier, 2)
+	channel := record.Channel{Active: moved, Moves: []record.Move{{From: earlier.Position, To: moved.Position}}}
+	servers := []fleetstatus.NodeStatus{fixture.NewServer("failed", fixture.WithActive(moved, fleetstatus.HookFailed))}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		servers = append(servers, fixture.NewServer(name, fixture.WithActive(earlier, fleetstatus.HookSucceeded)))
+	}
+	snapshot := fixture.AddHalt(fixture.NewSnapshot(channel, servers...), moved, "failed")
+	fixture.EditRollout(snapshot, moved).Result = rollout.ResultSucceeded
+	require.True(t, snapshot.DescribeRollout(record.DefaultChannel, moved).DescribeReplacement(fixture.NewRelease("v3", 3)).IsGood)
 }

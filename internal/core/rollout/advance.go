@@ -94,6 +94,7 @@ func (p *pass) advanceChannel(previous Channel) {
 		p.UnobservedPosition = p.Rollouts[len(p.Rollouts)-1].Position
 	}
 	p.updateToleratedCount()
+	p.continueSuccess()
 	p.restorePlan()
 	p.addHooklessCanaries()
 	p.applyClearHalt()

@@ -8,6 +8,13 @@ import (
 
 // The functions of this file restore what the trackers have lost with their disks, or a recovery has moved.
 
+// continueSuccess gives a moved release without a plan the success of its earlier rollout, whose later failures still count.
+func (p *pass) continueSuccess() {
+	if active := p.channel.Active; active != nil && active.IsMoved() && p.channel.GetPlan() == nil && p.FindRollout(active.ContinuedPosition).Result == ResultSucceeded {
+		p.FindRollout(active.Position).Result = ResultSucceeded
+	}
+}
+
 // restorePlan derives the success or the step of the plan from the servers' reports.
 func (p *pass) restorePlan() {
 	plan := p.channel.GetPlan()
@@ -99,14 +106,19 @@ func (p *pass) renameRollouts() {
 	}
 }
 
-// hasPassedMovedFallback reports whether release is a fallback that a recovery has moved above the discarded
-// releases, and the server runs it at its earlier position, or a later release of the selected history.
-func hasPassedMovedFallback(channel record.Channel, release *record.Release, report Report) bool {
-	if release.ContinuedPosition == (record.Position{}) || release != GetFallback(channel) || report.RunningPosition.Compare(release.ContinuedPosition) < 0 {
-		return false
+// hasPassedMovedRelease reports whether the server runs a release of the selected history that followed release before a recovery moved that,
+// or runs release itself and needs it only as a fallback.
+func hasPassedMovedRelease(channel record.Channel, release *record.Release, report Report) bool {
+	rank := channel.TranslatePosition(report.RunningPosition)
+	// A plan's rollback has the rank of the activations that followed the plan's release, and no ContinuedPosition.
+	isRepeated := release.ContinuedPosition != record.Position{} && (channel.Active == nil || release.Position.Compare(channel.Active.Position) >= 0)
+	return rank != report.RunningPosition && (rank.Compare(release.Position) > 0 || rank == release.Position && !isRepeated)
+}
+
+// resolveRunningName returns the name that channel has for the server's release. A recovery renames a discarded one whose name is taken.
+func resolveRunningName(channel record.Channel, report Report) string {
+	if index := slices.IndexFunc(channel.Recent, func(release record.Release) bool { return release.Position == report.RunningPosition }); index >= 0 && report.RunningName != "" {
+		return channel.Recent[index].Name
 	}
-	return report.RunningPosition == release.ContinuedPosition || report.RunningPosition == channel.Active.ContinuedPosition ||
-		slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool {
-			return past.Release.Position == report.RunningPosition && past.Release.Position != release.Position
-		})
+	return report.RunningName
 }

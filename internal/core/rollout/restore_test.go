@@ -16,7 +16,7 @@ func newMovedFleet() (record.State, []Server) {
 	active.ContinuedPosition, fallback.ContinuedPosition, fleet.Position = fleet.Position, servers[0].Report.RunningPosition, active.Position
 	fleet.Channels["llm"] = record.Channel{Active: active, Plan: &record.Plan{
 		ReleasePosition: active.Position, Steps: []record.Step{{{Server: servers[0].Name}}}, BakeDuration: time.Hour, Fallback: fallback, RollsBack: true,
-	}}
+	}, Moves: []record.Move{{From: active.ContinuedPosition, To: active.Position}, {From: fallback.ContinuedPosition, To: fallback.Position}}}
 	return fleet, servers[:2]
 }
 
@@ -62,4 +62,16 @@ func TestMovedPlanKeepsItsSuccess(t *testing.T) {
 	channel.addRollout(fleet.Channels["llm"].Active.ContinuedPosition, "v2").Result = ResultSucceeded
 	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
 	require.Equal(t, ResultSucceeded, state.Channels["llm"].FindRollout(fleet.Position).Result)
+}
+
+func TestMovedPublicationKeepsItsSuccess(t *testing.T) {
+	for _, expected := range []Result{ResultNone, ResultSucceeded} {
+		fleet, servers := newMovedFleet()
+		active := fleet.Channels["llm"].Active
+		fleet.Channels["llm"] = record.Channel{Active: active}
+		var channel Channel
+		channel.addRollout(active.ContinuedPosition, "v2").Result = expected
+		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+		require.Equal(t, expected, state.Channels["llm"].FindRollout(fleet.Position).Result)
+	}
 }

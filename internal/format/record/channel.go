@@ -55,6 +55,8 @@ type Channel struct {
 	Recent []Release
 	// PastRollouts are in descending order of Release.Position.
 	PastRollouts []PastRollout
+	// Moves are those of all recoveries. The slice is immutable.
+	Moves []Move
 
 	// HaltClearedPosition is the position of the last record of ActionClearHalt. A failed
 	// activation that began under a lower record no longer counts towards a halt.
@@ -112,6 +114,7 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 		ReplacedRollback:    EncodeRelease(channel.ReplacedRollback),
 		RehashPosition:      EncodePosition(channel.RehashPosition),
 		RehashSelectors:     encodeSelectors(channel.RehashSelectors),
+		Moves:               encodeMoves(channel.Moves),
 	}
 	for _, publication := range channel.Publications {
 		list := &message.Publications
@@ -160,6 +163,7 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 		ReplacedRollback:    decodeRelease(message.GetReplacedRollback()),
 		RehashPosition:      DecodePosition(message.GetRehashPosition()),
 		RehashSelectors:     decodeSelectors(message.GetRehashSelectors()),
+		Moves:               decodeMoves(message.GetMoves()),
 	}
 	for index, publication := range slices.Concat(message.GetInterruptedPublications(), message.GetPublications()) {
 		channel.Publications = append(channel.Publications, Publication{
@@ -220,7 +224,7 @@ func (c Channel) validate(recordPosition Position) error {
 	problems := []error{
 		c.Active.validate(recordPosition), c.Staged.validate(recordPosition), c.ReplacedRollback.validate(recordPosition),
 		validateEarlierCanaries(c.EarlierCanaries, recordPosition), c.Plan.validate(recordPosition), validateReselections(c.Reselections, recordPosition),
-		validatePastRollouts(c.PastRollouts, recordPosition), validateHookRetries(c.EarlierHookRetries, recordPosition),
+		validatePastRollouts(c.PastRollouts, recordPosition), validateHookRetries(c.EarlierHookRetries, recordPosition), validateMoves(c.Moves, recordPosition),
 	}
 	for _, release := range c.Recent {
 		problems = append(problems, release.validate(recordPosition))

@@ -10,7 +10,7 @@ import (
 )
 
 // switchGate makes a server reread a release before a switch that does not directly follow the command which selected it:
-// after a cordon, a pause, a halt, an earlier step or a restart, for a revert or a plan's rollback, and to restore the symlink.
+// after a cordon, a pause, a halt, an earlier step or a restart, for a revert, a plan's rollback or a recovery, and to restore the symlink.
 type switchGate struct {
 	// startTime is that of the first pass. A process cannot know what has blocked its predecessor.
 	startTime       time.Time
@@ -29,6 +29,8 @@ func (g *switchGate) updateRehashTimes(view *activationstate.View, signed record
 	}
 	switch rollback := signed.GetPlanRollback(); {
 	case assigned == nil:
+	case assigned.IsMoved():
+		requireRehash(assigned.GetID())
 	case assigned.SkipsRehash:
 		times[assigned.GetID()] = time.Time{}
 	case assigned.Position.Compare(g.blockedPosition) <= 0, rollback != nil && rollback.Position == assigned.Position:

@@ -33,3 +33,13 @@ func TestGateRequiresRehashSinceTheStartOrTheEndOfABlock(t *testing.T) {
 	target.SkipsRehash = true
 	require.Equal(t, map[manifest.Digest]time.Time{target.GetID(): {}}, updateTimes(now))
 }
+
+func TestGateRequiresRehashOfAReleaseThatARecoveryHasMoved(t *testing.T) {
+	for _, skipsRehash := range []bool{false, true} {
+		discarded, moved, startTime := newRelease("x", 2), newRelease("v1", 3), time.Unix(1000, 0)
+		moved.ContinuedPosition, moved.SelectedPosition, moved.SkipsRehash = newRelease("v1", 1).Position, newRelease("v1", 1).Position, skipsRehash
+		gate, channel, now := &switchGate{startTime: startTime}, record.Channel{Active: moved}, startTime.Add(time.Hour)
+		actual := gate.updateRehashTimes(newView(newState(discarded, discarded), channel, rollout.Assignment{}), channel, now)
+		require.Equal(t, map[manifest.Digest]time.Time{moved.GetID(): now}, actual)
+	}
+}

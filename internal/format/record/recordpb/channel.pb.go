@@ -772,7 +772,9 @@ type Channel struct {
 	// Since version 5.
 	Plan *Plan `protobuf:"bytes,20,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The replaced rollbacks that a server may have missed, and the later activations of earlier releases. In descending order of position.
-	Reselections  []*Release `protobuf:"bytes,21,rep,name=reselections,proto3" json:"reselections,omitempty"`
+	Reselections []*Release `protobuf:"bytes,21,rep,name=reselections,proto3" json:"reselections,omitempty"`
+	// The ranks of the selected history's activations among the releases that recoveries have moved.
+	Moves         []*Move `protobuf:"bytes,22,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,66 @@ func (x *Channel) GetReselections() []*Release {
 	return nil
 }
 
+func (x *Channel) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Move ranks an activation at one position as if it had another.
+type Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Position              `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *Position              `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_internal_format_record_recordpb_channel_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Move) GetFrom() *Position {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Move) GetTo() *Position {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
@@ -1009,7 +1071,7 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x13max_failure_percent\x18\x05 \x01(\x05R\x11maxFailurePercent\x128\n" +
 	"\bfallback\x18\x06 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\bfallback\x12\x1d\n" +
 	"\n" +
-	"rolls_back\x18\a \x01(\bR\trollsBack\"\x8e\n" +
+	"rolls_back\x18\a \x01(\bR\trollsBack\"\xbf\n" +
 	"\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
@@ -1031,7 +1093,11 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x10rehash_selectors\x18\x12 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\x0frehashSelectors\x12[\n" +
 	"\x18interrupted_publications\x18\x13 \x03(\v2 .rackswarm.record.v1.PublicationR\x17interruptedPublications\x12-\n" +
 	"\x04plan\x18\x14 \x01(\v2\x19.rackswarm.record.v1.PlanR\x04plan\x12@\n" +
-	"\freselections\x18\x15 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\freselectionsJ\x04\b\a\x10\bJ\x04\b\b\x10\tB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\freselections\x18\x15 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\freselections\x12/\n" +
+	"\x05moves\x18\x16 \x03(\v2\x19.rackswarm.record.v1.MoveR\x05movesJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"h\n" +
+	"\x04Move\x121\n" +
+	"\x04from\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x04from\x12-\n" +
+	"\x02to\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x02toB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_channel_proto_rawDescOnce sync.Once
@@ -1045,7 +1111,7 @@ func file_internal_format_record_recordpb_channel_proto_rawDescGZIP() []byte {
 	return file_internal_format_record_recordpb_channel_proto_rawDescData
 }
 
-var file_internal_format_record_recordpb_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_format_record_recordpb_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_format_record_recordpb_channel_proto_goTypes = []any{
 	(*Release)(nil),       // 0: rackswarm.record.v1.Release
 	(*Selector)(nil),      // 1: rackswarm.record.v1.Selector
@@ -1056,25 +1122,26 @@ var file_internal_format_record_recordpb_channel_proto_goTypes = []any{
 	(*Step)(nil),          // 6: rackswarm.record.v1.Step
 	(*Plan)(nil),          // 7: rackswarm.record.v1.Plan
 	(*Channel)(nil),       // 8: rackswarm.record.v1.Channel
-	(*Position)(nil),      // 9: rackswarm.record.v1.Position
-	(*Delta)(nil),         // 10: rackswarm.record.v1.Delta
+	(*Move)(nil),          // 9: rackswarm.record.v1.Move
+	(*Position)(nil),      // 10: rackswarm.record.v1.Position
+	(*Delta)(nil),         // 11: rackswarm.record.v1.Delta
 }
 var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
-	9,  // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
-	10, // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
-	9,  // 2: rackswarm.record.v1.Release.selected_position:type_name -> rackswarm.record.v1.Position
-	9,  // 3: rackswarm.record.v1.Release.continued_position:type_name -> rackswarm.record.v1.Position
+	10, // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
+	11, // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
+	10, // 2: rackswarm.record.v1.Release.selected_position:type_name -> rackswarm.record.v1.Position
+	10, // 3: rackswarm.record.v1.Release.continued_position:type_name -> rackswarm.record.v1.Position
 	0,  // 4: rackswarm.record.v1.Release.variants:type_name -> rackswarm.record.v1.Release
-	9,  // 5: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
-	9,  // 6: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
+	10, // 5: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
+	10, // 6: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
 	0,  // 7: rackswarm.record.v1.Publication.upload:type_name -> rackswarm.record.v1.Release
-	9,  // 8: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
+	10, // 8: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
 	0,  // 9: rackswarm.record.v1.EarlierCanary.release:type_name -> rackswarm.record.v1.Release
 	1,  // 10: rackswarm.record.v1.EarlierCanary.selectors:type_name -> rackswarm.record.v1.Selector
 	0,  // 11: rackswarm.record.v1.PastRollout.release:type_name -> rackswarm.record.v1.Release
-	9,  // 12: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
+	10, // 12: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
 	1,  // 13: rackswarm.record.v1.Step.selectors:type_name -> rackswarm.record.v1.Selector
-	9,  // 14: rackswarm.record.v1.Plan.release_position:type_name -> rackswarm.record.v1.Position
+	10, // 14: rackswarm.record.v1.Plan.release_position:type_name -> rackswarm.record.v1.Position
 	6,  // 15: rackswarm.record.v1.Plan.steps:type_name -> rackswarm.record.v1.Step
 	0,  // 16: rackswarm.record.v1.Plan.fallback:type_name -> rackswarm.record.v1.Release
 	0,  // 17: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
@@ -1082,24 +1149,27 @@ var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	1,  // 19: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
 	0,  // 20: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
 	0,  // 21: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
-	9,  // 22: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	10, // 22: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
 	2,  // 23: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
-	9,  // 24: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
+	10, // 24: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
 	1,  // 25: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
 	3,  // 26: rackswarm.record.v1.Channel.earlier_canaries:type_name -> rackswarm.record.v1.EarlierCanary
 	4,  // 27: rackswarm.record.v1.Channel.past_rollouts:type_name -> rackswarm.record.v1.PastRollout
 	5,  // 28: rackswarm.record.v1.Channel.earlier_hook_retries:type_name -> rackswarm.record.v1.HookRetry
 	0,  // 29: rackswarm.record.v1.Channel.replaced_rollback:type_name -> rackswarm.record.v1.Release
-	9,  // 30: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
+	10, // 30: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
 	1,  // 31: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
 	2,  // 32: rackswarm.record.v1.Channel.interrupted_publications:type_name -> rackswarm.record.v1.Publication
 	7,  // 33: rackswarm.record.v1.Channel.plan:type_name -> rackswarm.record.v1.Plan
 	0,  // 34: rackswarm.record.v1.Channel.reselections:type_name -> rackswarm.record.v1.Release
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	9,  // 35: rackswarm.record.v1.Channel.moves:type_name -> rackswarm.record.v1.Move
+	10, // 36: rackswarm.record.v1.Move.from:type_name -> rackswarm.record.v1.Position
+	10, // 37: rackswarm.record.v1.Move.to:type_name -> rackswarm.record.v1.Position
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }
@@ -1116,7 +1186,7 @@ func file_internal_format_record_recordpb_channel_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_record_recordpb_channel_proto_rawDesc), len(file_internal_format_record_recordpb_channel_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
