@@ -22,6 +22,7 @@ const (
 // prepareAction returns the function that performs action, and sends one result.
 func (a *Activator) prepareAction(action activationstate.Action) func(context.Context, chan<- activationstate.Result) {
 	machine, input := a.GetMachine(), a.newHookInput(action.Release, action.PreviousName, a.hookRunID)
+	input.onExit = a.storeHookExit
 	return func(ctx context.Context, results chan<- activationstate.Result) {
 		startedAt := time.Now()
 		var err error
@@ -41,6 +42,16 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 			result.FailureCause, result.IsCancelled = err.Error(), ctx.Err() != nil || errors.Is(err, ErrSuperseded)
 		}
 		results <- result
+	}
+}
+
+// storeHookExit returns once the stored history no longer identifies the processes of the hook, or ctx has ended.
+func (a *Activator) storeHookExit(ctx context.Context) {
+	stored := make(chan struct{})
+	select {
+	case a.hookExits <- stored:
+		<-stored
+	case <-ctx.Done():
 	}
 }
 

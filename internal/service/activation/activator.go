@@ -67,6 +67,7 @@ type Activator struct {
 	historyPath   string
 	wake          wakeup.Signal
 	drainRequests chan drainRequest
+	hookExits     chan chan<- struct{} // see storeHookExit
 	// These are values of eventCount: the end of the last drain, and the argument of reportUndrain.
 	drainEvent, undrainEvent atomic.Uint64
 	published                atomic.Pointer[activationstate.Machine]
@@ -88,7 +89,7 @@ type Activator struct {
 // running. A damaged history is discarded, which is safe because a server catches
 // up with the fleet before it activates.
 func Open(config Config) (*Activator, error) {
-	a := &Activator{config: config, historyPath: getHistoryPath(config.StateDirectory, config.Channel), wake: wakeup.NewSignal(), drainRequests: make(chan drainRequest)}
+	a := &Activator{config: config, historyPath: getHistoryPath(config.StateDirectory, config.Channel), wake: wakeup.NewSignal(), drainRequests: make(chan drainRequest), hookExits: make(chan chan<- struct{})}
 	var err error
 	if a.stored, err = readHistory(a.historyPath, config.LinkedID); errors.Is(err, errDamagedHistory) {
 		config.Logger.Warn("activation history discarded", "error", err)
@@ -176,6 +177,10 @@ func (a *Activator) Run(ctx context.Context) {
 			a.drainEvent.Store(eventCount.Add(1))
 			a.commitChanges()
 			close(request.stored)
+		case stored := <-a.hookExits:
+			a.hookRunID = rand.Text() // No process has this ID, so a restart spares the service that the hook has started.
+			a.commitChanges()
+			close(stored)
 		case result := <-action.results:
 			action.stop()
 			if a.machine.FinishAction(result); a.watchdog.stop() {

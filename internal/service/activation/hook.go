@@ -48,6 +48,8 @@ type hookInput struct {
 	channel, releaseName, releasePath, previousName string
 	variant                                         string          // empty for a release without variants
 	output                                          *outputRecorder // may be nil
+	// onExit, unless nil, is called between a successful Command and its HealthCheck.
+	onExit func(context.Context)
 }
 
 func (h Hook) drain(ctx context.Context, input hookInput) error {
@@ -60,6 +62,9 @@ func (h Hook) load(ctx context.Context, input hookInput) error {
 	defer cancel()
 	if err := runCommand(ctx, "activation-hook", h.Command, h.Timeout, input); err != nil {
 		return err
+	}
+	if input.onExit != nil && h.HealthCheck.Command != "" {
+		input.onExit(ctx)
 	}
 	if err := h.HealthCheck.waitUntilHealthy(ctx, input); err != nil {
 		return fmt.Errorf("the health check has not passed within %s: %w", h.Timeout, err)
