@@ -9,7 +9,8 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// A checkpoint is the RecordedAt, in Unix microseconds, of a rollout's event that a majority of the members has saved.
+// A checkpoint is the RecordedAt, in Unix microseconds, of a rollout's event that a majority of the members has saved,
+// or has failed to save.
 // Nodes store the highest that they receive, and report it to every tracker. Each working group shares a member with
 // that majority, so its logs lack the event only after a loss of data. An event that is derived again has another
 // RecordedAt, and does not hide the loss. Commands have no checkpoint, since the ledger restores them.

@@ -85,3 +85,16 @@ func TestCheckpointNeedsTheDisksOfAMajority(t *testing.T) {
 	r.updateCheckpoint([]int64{30, 30, 0})
 	require.Equal(t, int64(30), r.GetCheckpoint())
 }
+
+func TestRestartAfterAFailedSaveRecordsAGap(t *testing.T) {
+	t.Parallel()
+	full := newSoleRecorder(t, newFailureEvent("a", "", 10))
+	full.log.path += "/missing/" + fileName
+	require.Error(t, full.log.saveEntries())
+	full.copyEntries(t.Context())
+
+	restarted := newSoleRecorder(t)
+	restarted.ObserveCheckpoint(full.GetCheckpoint())
+	restarted.recordLoss(t.Context())
+	require.Equal(t, []string{"gap-10"}, listIDs(restarted.log))
+}

@@ -120,9 +120,8 @@ func (l *Log) saveEntries() (err error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err == nil {
-		l.savedCheckpoint = checkpoint
-	} else {
+	l.savedCheckpoint = checkpoint // A restart after a failure loses the event, which only its checkpoint reveals.
+	if err != nil {
 		l.needsRewrite = true // The file may end in a partial line.
 	}
 	return err

@@ -54,7 +54,7 @@ type Log struct {
 	savedCount    int  // of entries
 	needsRewrite  bool // the file is not a prefix of entries
 
-	// checkpoints holds those of the rollout events that the log has been given. newestCheckpoint is the highest in entries, and savedCheckpoint in the file.
+	// checkpoints holds those of the rollout events that the log has been given. newestCheckpoint is the highest in entries, and savedCheckpoint in the last write, even a failed one.
 	checkpoints                       map[int64]bool
 	newestCheckpoint, savedCheckpoint int64
 	// gapCheckpoint is the time of the newest recorded gap, and missingCheckpoint the highest from a node that the log has lacked.

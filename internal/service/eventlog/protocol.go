@@ -34,7 +34,7 @@ type Page struct {
 	HasMore bool    `json:"has_more"`
 	// HasWebhook is set if the tracker has a webhook, unless it cannot copy new events, or its deliveries have failed for takeoverTimeout.
 	HasWebhook bool `json:"has_webhook"`
-	// SavedCheckpoint is the RecordedAt, in Unix microseconds, of the newest event of a rollout in the tracker's file.
+	// SavedCheckpoint is the RecordedAt, in Unix microseconds, of the newest event of a rollout that the tracker has saved, or has failed to save.
 	SavedCheckpoint int64 `json:"saved_checkpoint,omitempty"`
 }
 
