@@ -115,10 +115,11 @@ func listSteps(snapshot *fleetstatus.Snapshot, key rolloutKey, current *rollout.
 }
 
 // listFailures returns the definite failures in current. A failed retry has another Entry.RecordPosition, and so another ID.
-// A running retry has that position too, but the Cause of the attempt before it.
+// A running or revoked retry has that position too, but the Cause of the attempt before it.
 func listFailures(channelName string, current *rollout.Rollout) (failures []*Event) {
 	for nodeName, entry := range current.Entries {
-		hasEarlierCause := entry.IsRetry && !entry.IsSelfGranted && entry.Presence != rollout.PresenceLost
+		hasEarlierCause := entry.IsRetry && !entry.IsSelfGranted && entry.Presence != rollout.PresenceLost ||
+			!entry.IsRetry && entry.RevokedRetryPosition == entry.RecordPosition && entry.RecordPosition != (record.Position{})
 		if failure := (rollout.Failure{Entry: entry}); failure.IsDefinite() && !hasEarlierCause {
 			event := rolloutKey{channelName, current.Position}.newEvent(TypeServerFailed, current.ReleaseName, fleetstatus.DescribeFailure(failure), nodeName, entry.RecordPosition)
 			event.NodeNames = []string{nodeName}

@@ -93,7 +93,7 @@ func listChangedNames[T comparable](previous, next map[string]T) (names []string
 func encodeEntry(nodeName string, entry Entry) *trackerpb.RolloutEntry {
 	return &trackerpb.RolloutEntry{
 		NodeName: nodeName, Phase: uint32(entry.Phase), Presence: uint32(entry.Presence), Site: entry.Location.Site, Rack: entry.Location.Rack,
-		Cause: entry.Cause, RecordPosition: record.EncodeOptionalPosition(entry.RecordPosition),
+		Cause: entry.Cause, RecordPosition: record.EncodeOptionalPosition(entry.RecordPosition), RevokedRetryPosition: record.EncodeOptionalPosition(entry.RevokedRetryPosition),
 		IsCanary: entry.IsCanary, IsLate: entry.IsLate, HasJoined: entry.HasJoined, IsExempt: entry.IsExempt, IsRetry: entry.IsRetry,
 		IsSelfGranted: entry.IsSelfGranted, HadRelease: entry.HadRelease, HasSwitched: entry.HasSwitched, HasLostDisk: entry.HasLostDisk, Labels: string(entry.Labels),
 	}
@@ -102,7 +102,7 @@ func encodeEntry(nodeName string, entry Entry) *trackerpb.RolloutEntry {
 func decodeEntry(encoded *trackerpb.RolloutEntry) Entry {
 	return Entry{
 		Phase: Phase(encoded.GetPhase()), Presence: Presence(encoded.GetPresence()), Location: topology.Location{Site: encoded.GetSite(), Rack: encoded.GetRack()},
-		Cause: encoded.GetCause(), RecordPosition: record.DecodePosition(encoded.GetRecordPosition()),
+		Cause: encoded.GetCause(), RecordPosition: record.DecodePosition(encoded.GetRecordPosition()), RevokedRetryPosition: record.DecodePosition(encoded.GetRevokedRetryPosition()),
 		IsCanary: encoded.GetIsCanary(), IsLate: encoded.GetIsLate(), HasJoined: encoded.GetHasJoined(), IsExempt: encoded.GetIsExempt(), IsRetry: encoded.GetIsRetry(),
 		IsSelfGranted: encoded.GetIsSelfGranted(), HadRelease: encoded.GetHadRelease(), HasSwitched: encoded.GetHasSwitched(), HasLostDisk: encoded.GetHasLostDisk(),
 		Labels: topology.Labels(encoded.GetLabels()),

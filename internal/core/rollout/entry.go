@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"rackswarm/internal/format/record"
 )
 
 // maxCauseLength limits Entry.Cause, in bytes. A server's own report has the whole text.
@@ -181,6 +183,7 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 	switch {
 	case report.FailedPosition == rollout.Position && report.FailureRecordPosition.Compare(entry.RecordPosition) >= 0:
 		entry.Phase, entry.Cause, entry.RecordPosition, entry.IsRetry = PhaseFailed, truncateCause(report.FailureCause), report.FailureRecordPosition, false
+		entry.RevokedRetryPosition = record.Position{}
 		if entry.RecordPosition.Compare(rollout.HaltClearedPosition) < 0 {
 			entry.Phase, entry.Cause = PhaseExcused, ""
 		}
@@ -194,6 +197,7 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 	case report.Fault != "" && report.FaultRecordPosition.Compare(entry.RecordPosition) >= 0 && report.FaultRecordPosition.Compare(rollout.HaltClearedPosition) >= 0 &&
 		entry.isMonitored() && rollout.Result != ResultSucceeded && !p.isTrusted(rollout):
 		entry.Cause, entry.RecordPosition, entry.IsRetry = truncateCause(report.Fault), report.FaultRecordPosition, false
+		entry.RevokedRetryPosition = record.Position{}
 	case report.Health == HealthUnhealthy && report.IsLoaded && !report.hasWrongVariant() && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isUnproven(rollout):
 		entry.Cause, entry.RecordPosition = "the health check fails", p.fleet.Position
 	}
@@ -254,6 +258,9 @@ func (p *pass) canUseGrant(rollout *Rollout, server *Server) bool {
 func revokeGrant(entry Entry) Entry {
 	if entry.Cause == "" {
 		return Entry{}
+	}
+	if entry.IsRetry && !entry.IsSelfGranted && entry.Presence != PresenceLost && entry.Cause != restoredCause {
+		entry.RevokedRetryPosition = entry.RecordPosition
 	}
 	entry.Phase, entry.IsRetry = PhaseFailed, false
 	return entry

@@ -14,7 +14,8 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 	case entry.IsExempt:
 		return Entry{}
 	case entry.Cause != "":
-		entry.Phase, entry.Presence, entry.IsRetry = PhaseFailed, PresenceReporting, false
+		entry = revokeGrant(entry)
+		entry.Presence = PresenceReporting
 	case entry.Phase == PhaseGranted && cause == membership.RemovalDeparted && p.isTrusted(rollout):
 		return Entry{}
 	case entry.Phase == PhaseObserved && hasLeftCleanly && p.isInRunningPlan(p.channel, rollout.Position):

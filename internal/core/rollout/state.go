@@ -71,6 +71,8 @@ type Entry struct {
 	IsExempt bool
 	// IsRetry is set while the grant follows a retry-hook or a repair, or is self-granted and follows a silence. Its success clears Cause.
 	IsRetry bool
+	// RevokedRetryPosition equals RecordPosition if a retry has ended without a result, so that Cause is of an earlier attempt. Only events depend on it.
+	RevokedRetryPosition record.Position
 	// HadRelease is set if the server has had a release since its grant and its last clean exit, and HasSwitched once it
 	// has reported the switch. They reveal a lost disk.
 	HadRelease, HasSwitched bool

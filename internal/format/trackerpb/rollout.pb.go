@@ -210,8 +210,10 @@ type RolloutEntry struct {
 	HasLostDisk    bool               `protobuf:"varint,16,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
 	Labels         string             `protobuf:"bytes,17,opt,name=labels,proto3" json:"labels,omitempty"`
 	HasJoined      bool               `protobuf:"varint,18,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// record_position of a retry that has ended without a result.
+	RevokedRetryPosition *recordpb.Position `protobuf:"bytes,30,opt,name=revoked_retry_position,json=revokedRetryPosition,proto3" json:"revoked_retry_position,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RolloutEntry) Reset() {
@@ -361,6 +363,13 @@ func (x *RolloutEntry) GetHasJoined() bool {
 		return x.HasJoined
 	}
 	return false
+}
+
+func (x *RolloutEntry) GetRevokedRetryPosition() *recordpb.Position {
+	if x != nil {
+		return x.RevokedRetryPosition
+	}
+	return nil
 }
 
 type RackHalt struct {
@@ -1131,7 +1140,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\x9e\x04\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xf3\x04\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
@@ -1152,7 +1161,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\rhas_lost_disk\x18\x10 \x01(\bR\vhasLostDisk\x12\x16\n" +
 	"\x06labels\x18\x11 \x01(\tR\x06labels\x12\x1d\n" +
 	"\n" +
-	"has_joined\x18\x12 \x01(\bR\thasJoinedJ\x04\b\f\x10\r\"F\n" +
+	"has_joined\x18\x12 \x01(\bR\thasJoined\x12S\n" +
+	"\x16revoked_retry_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x14revokedRetryPositionJ\x04\b\f\x10\r\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1253,28 +1263,29 @@ var file_internal_format_trackerpb_rollout_proto_depIdxs = []int32{
 	13, // 5: rackswarm.tracker.v1.Assignment.unobserved_position:type_name -> rackswarm.record.v1.Position
 	0,  // 6: rackswarm.tracker.v1.Assignments.assignments:type_name -> rackswarm.tracker.v1.Assignment
 	13, // 7: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
-	13, // 8: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
-	3,  // 9: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
-	2,  // 10: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
-	13, // 11: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	13, // 12: rackswarm.tracker.v1.LoadedPosition.position:type_name -> rackswarm.record.v1.Position
-	13, // 13: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	13, // 14: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
-	4,  // 15: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
-	13, // 16: rackswarm.tracker.v1.ChannelChange.unobserved_position:type_name -> rackswarm.record.v1.Position
-	5,  // 17: rackswarm.tracker.v1.ChannelChange.loaded_positions:type_name -> rackswarm.tracker.v1.LoadedPosition
-	13, // 18: rackswarm.tracker.v1.FailureBackup.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	4,  // 19: rackswarm.tracker.v1.FailureBackup.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
-	13, // 20: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
-	6,  // 21: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
-	8,  // 22: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
-	8,  // 23: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	8,  // 24: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 8: rackswarm.tracker.v1.RolloutEntry.revoked_retry_position:type_name -> rackswarm.record.v1.Position
+	13, // 9: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
+	3,  // 10: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
+	2,  // 11: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
+	13, // 12: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	13, // 13: rackswarm.tracker.v1.LoadedPosition.position:type_name -> rackswarm.record.v1.Position
+	13, // 14: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	13, // 15: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
+	4,  // 16: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
+	13, // 17: rackswarm.tracker.v1.ChannelChange.unobserved_position:type_name -> rackswarm.record.v1.Position
+	5,  // 18: rackswarm.tracker.v1.ChannelChange.loaded_positions:type_name -> rackswarm.tracker.v1.LoadedPosition
+	13, // 19: rackswarm.tracker.v1.FailureBackup.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	4,  // 20: rackswarm.tracker.v1.FailureBackup.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
+	13, // 21: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
+	6,  // 22: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
+	8,  // 23: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
+	8,  // 24: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	8,  // 25: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_rollout_proto_init() }
