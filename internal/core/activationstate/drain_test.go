@@ -177,3 +177,12 @@ func TestDrainThatMayHaveEndedIsAdoptedUnderAGrant(t *testing.T) {
 	require.Zero(t, s.Decide(inputs))
 	require.Equal(t, []string{"drain v1", "load v1"}, s.runActions())
 }
+
+func TestHealthCheckEndsNoDrain(t *testing.T) {
+	s := newTestServer(Config{})
+	s.config.HasActivationHook, s.config.HasHealthCheck, s.config.HealthFailureThreshold = false, true, 1
+	s.Machine = Start(s.config, State{HasFailedUndrain: true}, manifest.Digest{}, false)
+	s.publishRelease("v2")
+	require.Equal(t, []string{"switch v2", "load v2"}, s.runActions())
+	require.True(t, s.HasOrphanedDrain())
+}

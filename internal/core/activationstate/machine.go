@@ -149,7 +149,8 @@ func (m *Machine) FinishAction(result Result) {
 		m.Attempt, m.HookState, m.HookDuration = Attempt{}, fleetstatus.HookSucceeded, result.Duration
 		copy(m.survivedPositions[1:], m.survivedPositions[:])
 		m.survivedPositions[0] = m.Current.Position
-		m.IsDrained, m.HasFailedUndrain, m.HasHookCrashed, m.isLatestLoad = false, false, false, true
+		m.IsDrained, m.HasHookCrashed, m.isLatestLoad = false, false, true
+		m.HasFailedUndrain = m.HasFailedUndrain && !m.config.HasActivationHook && !m.config.HasPreActivationHook // A health check ends no drain.
 		m.resetHealth(rollout.HealthHealthy)
 		m.markSucceeded()
 	}
