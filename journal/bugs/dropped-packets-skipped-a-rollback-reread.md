@@ -8,8 +8,6 @@
 
 **Fix.** The requester probes the node each second during the reread, and gives up after 5 s without an answer. A forwarding origin does the same. The deadline allows for those 5 s.
 
-**Cost and limits.** A holder that is too loaded to answer for 5 s is skipped. If four are, the command commits on their reports.
+**Cost and limits.** A holder that is too loaded to answer for 5 s is skipped.
 
-**Tests.** `TestRereadEndsSoonAfterItsNodeStopsAnswering`. `TestRollbackToARottedCopyThatCannotBeDialledIsRefused` checks the error after a commit without a reread.
-
-**Open.** If neither the operator nor an origin can dial a holder, the rollback commits before that holder's reread. A refusal would block every rollback without an origin behind the documented firewall, which admits operators only to trackers and origins. A fix needs the trackers to pass the reread to a server over its session, and was not built.
+**Tests.** `TestRereadEndsSoonAfterItsNodeStopsAnswering`.

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestRemoveChannelIsRefusedForANameThatAPatternMatchesToo(t *testing.T) {
@@ -128,12 +126,15 @@ func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {
 	waitForLossOfFirstRelease(t, fleet, 2)
 	disk.flipBit(model[len(model)-32:])
 	disk.evictFiles("releases/*/model.bin")
-	result := fleet.Run("rollback", "v1", "--json")
-	require.NotZero(t, result.ExitCode)
-	isCommitted := fleet.GetStatus().TargetRelease == "v1"
-	if isCommitted {
-		require.Contains(t, result.Stdout+result.Stderr, "its last holder was lost")
-		require.Contains(t, result.Stdout, `"unknown"`)
-	}
-	knownissue.ExpectFailure(t, "the rollback commits a release without an intact copy", isCommitted)
+	fleet.Run("rollback", "v1").RequireFailure(t, 1, "every copy is damaged (agent-1)")
+	require.Equal(t, "v2", fleet.GetStatus().TargetRelease)
+}
+
+func TestRollbackToAnIntactCopyThatCannotBeDialledNeedsNoOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1, "--advertise", ReserveAddress(t))
+	publishSequence(t, fleet, 1, 2, smallSize, "--wait")
+	fleet.Origins[0].Stop()
+	waitForLossOfFirstRelease(t, fleet, 2)
+	fleet.MustRun("rollback", "v1", "--wait")
 }

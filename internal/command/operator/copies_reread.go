@@ -74,7 +74,11 @@ func (p *publishedPart) newCopyRereads(ctx context.Context) *copyRereads {
 			if holder.IsOrigin && p.publisher.isNameKnown() && holder.Name == getUploadOriginName() {
 				return true, nil // The upload has made it read every piece.
 			}
-			return requestReread(holder, []*fleetstatus.NodeStatus{origin}, newRereadSender(ctx, dialer, replica.Reread{ManifestDigest: release.ManifestDigest}))
+			var forwarderAddresses []string
+			if origin != nil {
+				forwarderAddresses = []string{origin.Address}
+			}
+			return requestReread(holder, forwarderAddresses, newRereadSender(ctx, dialer, replica.Reread{ManifestDigest: release.ManifestDigest}))
 		},
 	}
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,8 +47,8 @@ func (w *holderWait) waitForReread(ctx context.Context, trackers snapshotWatcher
 	})
 }
 
-// verifyRollbackCopies makes one holder of each needed variant of the release called name reread and pin it. It fails if every
-// holder finds damage. The checks around the commit report every other problem, so it succeeds if it cannot find the release or ask a holder.
+// verifyRollbackCopies makes one holder of each needed variant of the release called name reread and pin it. It fails if no
+// holder confirms an intact copy. The checks around the commit report every other problem, so it succeeds if it cannot find the release or a holder.
 func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases holderLeases) error {
 	snapshot, err := o.fetchOptionalSnapshot(ctx)
 	if err != nil {
@@ -129,51 +130,71 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *
 			servers = append(servers, holder)
 		}
 	}
-	var forwarders []*fleetstatus.NodeStatus
-	for index := range wait.snapshot.Nodes {
-		if node := &wait.snapshot.Nodes[index]; node.IsOrigin && node.IsReachable {
-			forwarders = append(forwarders, node)
-		}
-	}
-	holders := slices.Concat(origins, servers)
+	// Otherwise one rack that has just failed would use up the attempts.
+	rand.Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
+	holders, forwarderAddresses := slices.Concat(origins, servers), listForwarderAddresses(wait.snapshot)
 	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
-	damagedCount := countDamagedCopies(ctx, holders, func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
+	hasIntactCopy, damagedCount := rereadUntilIntact(ctx, holders, func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
 		lease.addAddresses(holder.Address)
 		// Each request that is dropped uses up the probe timeout before the next one starts.
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(max(1, len(forwarders)))*replica.RereadProbeTimeout+estimateRereadDuration(wait.release.SizeBytes))
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(max(1, len(forwarderAddresses)))*replica.RereadProbeTimeout+estimateRereadDuration(wait.release.SizeBytes))
 		defer cancel()
-		return requestReread(holder, forwarders, newRereadSender(ctx, o.dialer, reread))
+		return requestReread(holder, forwarderAddresses, newRereadSender(ctx, o.dialer, reread))
 	})
-	if damagedCount > 0 && damagedCount == len(holders) && wait.findPartialHolders(ctx, o.dialer) == nil {
-		var names []string
-		for _, holder := range holders {
-			names = append(names, holder.Name)
-		}
-		return fmt.Errorf("cannot roll back to release %q: every copy is damaged (%s); roll back to another release, or publish this one again",
-			wait.release.Name, fleetstatus.EscapeText(fleetstatus.JoinNames(names, statusNameCount)))
+	if hasIntactCopy || len(holders) == 0 || ctx.Err() != nil || damagedCount == len(holders) && wait.findPartialHolders(ctx, o.dialer) != nil {
+		return ctx.Err()
 	}
-	return nil
+	var names []string
+	for _, holder := range holders {
+		names = append(names, holder.Name)
+	}
+	slices.Sort(names)
+	joinedNames := fleetstatus.EscapeText(fleetstatus.JoinNames(names, statusNameCount))
+	if damagedCount == len(holders) {
+		return fmt.Errorf("cannot roll back to release %q: every copy is damaged (%s); roll back to another release, or publish this one again", wait.release.Name, joinedNames)
+	}
+	return fmt.Errorf("cannot roll back to release %q: no holder (%s) has confirmed an intact copy, directly or through an origin or a tracker; "+
+		"repeat the command once one answers, or add --skip-rehash to roll back without the reread", wait.release.Name, joinedNames)
 }
 
-// countDamagedCopies calls reread for maxAskedServerCount of holders at a time. It stops
-// at the first intact copy, and once as many calls have failed.
-func countDamagedCopies(ctx context.Context, holders []*fleetstatus.NodeStatus, reread func(context.Context, *fleetstatus.NodeStatus) (isIntact bool, err error)) int {
+// listForwarderAddresses returns the addresses of the reachable origins, and then those of the trackers.
+func listForwarderAddresses(snapshot *fleetstatus.Snapshot) (addresses []string) {
+	for index := range snapshot.Nodes {
+		if node := &snapshot.Nodes[index]; node.IsOrigin && node.IsReachable {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	for _, tracker := range snapshot.Trackers {
+		addresses = append(addresses, tracker.Address)
+	}
+	return addresses
+}
+
+// rereadUntilIntact calls reread for maxAskedServerCount of holders at a time. It stops
+// at the first intact copy, and starts no further call once as many have failed.
+func rereadUntilIntact(ctx context.Context, holders []*fleetstatus.NodeStatus, reread func(context.Context, *fleetstatus.NodeStatus) (isIntact bool, err error)) (hasIntactCopy bool, damagedCount int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var damagedCount, failedCount atomic.Int64
+	var intactCopies, damagedCopies, failedCalls atomic.Int64
 	_ = parallel.RunJobs(ctx, maxAskedServerCount, len(holders), func(_, index int) error { // It fails only once ctx has ended.
+		if failedCalls.Load() >= maxAskedServerCount {
+			return nil
+		}
 		switch isIntact, err := reread(ctx, holders[index]); {
-		case err == nil && !isIntact:
-			damagedCount.Add(1)
-		case err == nil || failedCount.Add(1) == maxAskedServerCount:
+		case err != nil:
+			failedCalls.Add(1)
+		case isIntact:
+			intactCopies.Add(1)
 			cancel()
+		default:
+			damagedCopies.Add(1)
 		}
 		return nil
 	})
-	return int(damagedCount.Load())
+	return intactCopies.Load() > 0, int(damagedCopies.Load())
 }
 
-// rereadSender sends a request to address. Unless forwardedNodeName is empty, that origin passes it on.
+// rereadSender sends a request to address. Unless forwardedNodeName is empty, that origin or tracker passes it on.
 type rereadSender func(address, forwardedNodeName string) (isIntact bool, err error)
 
 func newRereadSender(ctx context.Context, dialer *transport.Dialer, reread replica.Reread) rereadSender {
@@ -182,13 +203,13 @@ func newRereadSender(ctx context.Context, dialer *transport.Dialer, reread repli
 	}
 }
 
-// requestReread returns once holder has read its copy. Each of origins that is not nil can forward the request.
-func requestReread(holder *fleetstatus.NodeStatus, origins []*fleetstatus.NodeStatus, send rereadSender) (isIntact bool, err error) {
+// requestReread returns once holder has read its copy. Each of forwarderAddresses can forward the request.
+func requestReread(holder *fleetstatus.NodeStatus, forwarderAddresses []string, send rereadSender) (isIntact bool, err error) {
 	isIntact, err = send(holder.Address, "")
 	// A firewall may admit the operator only to trackers and some origins.
-	for _, origin := range origins {
-		if err != nil && origin != nil && origin != holder {
-			isIntact, err = send(origin.Address, holder.Name)
+	for _, address := range forwarderAddresses {
+		if err != nil && address != holder.Address {
+			isIntact, err = send(address, holder.Name)
 		}
 	}
 	return isIntact, err

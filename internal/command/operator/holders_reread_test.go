@@ -18,10 +18,11 @@ func TestRollbackAsksHoldersUntilOneIsIntact(t *testing.T) {
 	holders := slices.Repeat([]*fleetstatus.NodeStatus{{}}, holderCount)
 	runRereads := func(isIntact bool, err error) (damagedCount, requestCount int) {
 		var count atomic.Int64
-		damagedCount = countDamagedCopies(t.Context(), holders, func(context.Context, *fleetstatus.NodeStatus) (bool, error) {
+		hasIntactCopy, damagedCount := rereadUntilIntact(t.Context(), holders, func(context.Context, *fleetstatus.NodeStatus) (bool, error) {
 			count.Add(1)
 			return isIntact, err
 		})
+		require.Equal(t, isIntact, hasIntactCopy)
 		return damagedCount, int(count.Load())
 	}
 	damagedCount, _ := runRereads(false, nil)
@@ -125,7 +126,7 @@ func TestRereadIsForwardedThroughAnyOrigin(t *testing.T) {
 		nodes[index].Name, nodes[index].Address = name, name
 	}
 	var requests []string
-	isIntact, err := requestReread(nodes[0], nodes[1:], func(address, forwardedNodeName string) (bool, error) {
+	isIntact, err := requestReread(nodes[0], []string{nodes[1].Address, nodes[2].Address, nodes[3].Address}, func(address, forwardedNodeName string) (bool, error) {
 		if requests = append(requests, address+">"+forwardedNodeName); address != "origin-2" {
 			return false, syscall.ECONNREFUSED
 		}

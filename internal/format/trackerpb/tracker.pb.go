@@ -74,7 +74,7 @@ func (x RemoveNodeResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RemoveNodeResponse_Outcome.Descriptor instead.
 func (RemoveNodeResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Member is the replicated entry of one node name. The higher generation wins.
@@ -463,8 +463,10 @@ type Hello struct {
 	AcceptsCompressedMembership bool `protobuf:"varint,70,opt,name=accepts_compressed_membership,json=acceptsCompressedMembership,proto3" json:"accepts_compressed_membership,omitempty"`
 	// The highest Settings.event_checkpoint that the node has had from a working group of its history.
 	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node answers TrackerMessage.rereads.
+	AnswersRereads bool `protobuf:"varint,97,opt,name=answers_rereads,json=answersRereads,proto3" json:"answers_rereads,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -581,6 +583,13 @@ func (x *Hello) GetEventCheckpoint() int64 {
 	return 0
 }
 
+func (x *Hello) GetAnswersRereads() bool {
+	if x != nil {
+		return x.AnswersRereads
+	}
+	return false
+}
+
 // NodeMessage travels from a node to a tracker. An absent field is unchanged,
 // and an empty message is a heartbeat. The first message of a stream has hello,
 // inventory, details and progress.
@@ -603,6 +612,7 @@ type NodeMessage struct {
 	IsDeparting bool `protobuf:"varint,30,opt,name=is_departing,json=isDeparting,proto3" json:"is_departing,omitempty"`
 	// Replaces details if the node has more than 64 channels, and the same as in its last details on this stream.
 	DetailsChange *DetailsChange `protobuf:"bytes,60,opt,name=details_change,json=detailsChange,proto3" json:"details_change,omitempty"`
+	RereadResult  *RereadResult  `protobuf:"bytes,97,opt,name=reread_result,json=rereadResult,proto3" json:"reread_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +720,13 @@ func (x *NodeMessage) GetIsDeparting() bool {
 func (x *NodeMessage) GetDetailsChange() *DetailsChange {
 	if x != nil {
 		return x.DetailsChange
+	}
+	return nil
+}
+
+func (x *NodeMessage) GetRereadResult() *RereadResult {
+	if x != nil {
+		return x.RereadResult
 	}
 	return nil
 }
@@ -907,7 +924,8 @@ type TrackerMessage struct {
 	// A Membership in one Zstandard frame, which precedes the entries of membership.
 	CompressedMembership []byte `protobuf:"bytes,70,opt,name=compressed_membership,json=compressedMembership,proto3" json:"compressed_membership,omitempty"`
 	// The limit for which the tracker ends the stream.
-	Refusal       string `protobuf:"bytes,71,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal       string    `protobuf:"bytes,71,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Rereads       []*Reread `protobuf:"bytes,97,rep,name=rereads,proto3" json:"rereads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1037,136 @@ func (x *TrackerMessage) GetRefusal() string {
 	return ""
 }
 
+func (x *TrackerMessage) GetRereads() []*Reread {
+	if x != nil {
+		return x.Rereads
+	}
+	return nil
+}
+
+// Reread passes a command's rackswarm.replica.v1.RereadRequest on to the node.
+type Reread struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty to cancel the earlier Reread with id.
+	ManifestDigest   []byte `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	LeaseRequesterId uint64 `protobuf:"fixed64,3,opt,name=lease_requester_id,json=leaseRequesterId,proto3" json:"lease_requester_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Reread) Reset() {
+	*x = Reread{}
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reread) ProtoMessage() {}
+
+func (x *Reread) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reread.ProtoReflect.Descriptor instead.
+func (*Reread) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Reread) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reread) GetManifestDigest() []byte {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return nil
+}
+
+func (x *Reread) GetLeaseRequesterId() uint64 {
+	if x != nil {
+		return x.LeaseRequesterId
+	}
+	return 0
+}
+
+type RereadResult struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsIntact bool                   `protobuf:"varint,2,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	// Why the node has not read its copy.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RereadResult) Reset() {
+	*x = RereadResult{}
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RereadResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RereadResult) ProtoMessage() {}
+
+func (x *RereadResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RereadResult.ProtoReflect.Descriptor instead.
+func (*RereadResult) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RereadResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RereadResult) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
+}
+
+func (x *RereadResult) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // Empty is the request or response of a call that has no values.
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,7 +1176,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1188,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1201,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
 }
 
 // Records is a list of signed records in ascending order.
@@ -1066,7 +1214,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1226,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1239,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Records) GetEnvelopes() [][]byte {
@@ -1112,7 +1260,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1272,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1285,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryRequest) GetAfter() *recordpb.Position {
@@ -1165,7 +1313,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1325,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1338,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveNodeRequest) GetNames() []string {
@@ -1217,7 +1365,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1377,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1390,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveNodeResponse) GetOutcomes() []RemoveNodeResponse_Outcome {
@@ -1268,7 +1416,7 @@ type PeerFile struct {
 
 func (x *PeerFile) Reset() {
 	*x = PeerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1428,7 @@ func (x *PeerFile) String() string {
 func (*PeerFile) ProtoMessage() {}
 
 func (x *PeerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1441,7 @@ func (x *PeerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFile.ProtoReflect.Descriptor instead.
 func (*PeerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerFile) GetFormatVersion() uint32 {
@@ -1343,7 +1491,7 @@ type LastReport struct {
 
 func (x *LastReport) Reset() {
 	*x = LastReport{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1503,7 @@ func (x *LastReport) String() string {
 func (*LastReport) ProtoMessage() {}
 
 func (x *LastReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1516,7 @@ func (x *LastReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastReport.ProtoReflect.Descriptor instead.
 func (*LastReport) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LastReport) GetName() string {
@@ -1408,7 +1556,7 @@ type TrackerFile struct {
 
 func (x *TrackerFile) Reset() {
 	*x = TrackerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1568,7 @@ func (x *TrackerFile) String() string {
 func (*TrackerFile) ProtoMessage() {}
 
 func (x *TrackerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1581,7 @@ func (x *TrackerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerFile.ProtoReflect.Descriptor instead.
 func (*TrackerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrackerFile) GetFormatVersion() uint32 {
@@ -1514,7 +1662,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12J\n" +
-	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\xab\x04\n" +
+	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\xd4\x04\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1528,7 +1676,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x14replaced_process_ids\x18\x1f \x03(\x06R\x12replacedProcessIds\x12'\n" +
 	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
 	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembership\x12)\n" +
-	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpointJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xc6\x04\n" +
+	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\x12'\n" +
+	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\x8f\x05\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1542,7 +1691,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0efork_envelopes\x18\b \x03(\fR\rforkEnvelopes\x12!\n" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12!\n" +
 	"\fis_departing\x18\x1e \x01(\bR\visDeparting\x12J\n" +
-	"\x0edetails_change\x18< \x01(\v2#.rackswarm.tracker.v1.DetailsChangeR\rdetailsChange\"q\n" +
+	"\x0edetails_change\x18< \x01(\v2#.rackswarm.tracker.v1.DetailsChangeR\rdetailsChange\x12G\n" +
+	"\rreread_result\x18a \x01(\v2\".rackswarm.tracker.v1.RereadResultR\frereadResult\"q\n" +
 	"\rDetailsChange\x127\n" +
 	"\adetails\x18\x01 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12'\n" +
 	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\x97\x03\n" +
@@ -1557,7 +1707,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x1f \x01(\x06R\tprocessId\x12)\n" +
-	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\"\xb4\x04\n" +
+	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\"\xec\x04\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +
@@ -1571,7 +1721,16 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\fis_redundant\x18\a \x01(\bR\visRedundant\x12C\n" +
 	"\vassignments\x182 \x01(\v2!.rackswarm.tracker.v1.AssignmentsR\vassignments\x123\n" +
 	"\x15compressed_membership\x18F \x01(\fR\x14compressedMembership\x12\x18\n" +
-	"\arefusal\x18G \x01(\tR\arefusal\"\a\n" +
+	"\arefusal\x18G \x01(\tR\arefusal\x126\n" +
+	"\arereads\x18a \x03(\v2\x1c.rackswarm.tracker.v1.RereadR\arereads\"o\n" +
+	"\x06Reread\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12,\n" +
+	"\x12lease_requester_id\x18\x03 \x01(\x06R\x10leaseRequesterId\"Q\n" +
+	"\fRereadResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
+	"\tis_intact\x18\x02 \x01(\bR\bisIntact\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\a\n" +
 	"\x05Empty\"'\n" +
 	"\aRecords\x12\x1c\n" +
 	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"|\n" +
@@ -1625,7 +1784,7 @@ func file_internal_format_trackerpb_tracker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_format_trackerpb_tracker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(RemoveNodeResponse_Outcome)(0), // 0: rackswarm.tracker.v1.RemoveNodeResponse.Outcome
 	(*Member)(nil),                  // 1: rackswarm.tracker.v1.Member
@@ -1638,58 +1797,62 @@ var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(*DetailsChange)(nil),           // 8: rackswarm.tracker.v1.DetailsChange
 	(*Settings)(nil),                // 9: rackswarm.tracker.v1.Settings
 	(*TrackerMessage)(nil),          // 10: rackswarm.tracker.v1.TrackerMessage
-	(*Empty)(nil),                   // 11: rackswarm.tracker.v1.Empty
-	(*Records)(nil),                 // 12: rackswarm.tracker.v1.Records
-	(*HistoryRequest)(nil),          // 13: rackswarm.tracker.v1.HistoryRequest
-	(*RemoveNodeRequest)(nil),       // 14: rackswarm.tracker.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 15: rackswarm.tracker.v1.RemoveNodeResponse
-	(*PeerFile)(nil),                // 16: rackswarm.tracker.v1.PeerFile
-	(*LastReport)(nil),              // 17: rackswarm.tracker.v1.LastReport
-	(*TrackerFile)(nil),             // 18: rackswarm.tracker.v1.TrackerFile
-	(*recordpb.Position)(nil),       // 19: rackswarm.record.v1.Position
-	(*Details)(nil),                 // 20: rackswarm.tracker.v1.Details
-	(*Progress)(nil),                // 21: rackswarm.tracker.v1.Progress
-	(*Traffic)(nil),                 // 22: rackswarm.tracker.v1.Traffic
-	(*Assignments)(nil),             // 23: rackswarm.tracker.v1.Assignments
-	(*LinkCounter)(nil),             // 24: rackswarm.tracker.v1.LinkCounter
-	(*ReleaseTraffic)(nil),          // 25: rackswarm.tracker.v1.ReleaseTraffic
+	(*Reread)(nil),                  // 11: rackswarm.tracker.v1.Reread
+	(*RereadResult)(nil),            // 12: rackswarm.tracker.v1.RereadResult
+	(*Empty)(nil),                   // 13: rackswarm.tracker.v1.Empty
+	(*Records)(nil),                 // 14: rackswarm.tracker.v1.Records
+	(*HistoryRequest)(nil),          // 15: rackswarm.tracker.v1.HistoryRequest
+	(*RemoveNodeRequest)(nil),       // 16: rackswarm.tracker.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 17: rackswarm.tracker.v1.RemoveNodeResponse
+	(*PeerFile)(nil),                // 18: rackswarm.tracker.v1.PeerFile
+	(*LastReport)(nil),              // 19: rackswarm.tracker.v1.LastReport
+	(*TrackerFile)(nil),             // 20: rackswarm.tracker.v1.TrackerFile
+	(*recordpb.Position)(nil),       // 21: rackswarm.record.v1.Position
+	(*Details)(nil),                 // 22: rackswarm.tracker.v1.Details
+	(*Progress)(nil),                // 23: rackswarm.tracker.v1.Progress
+	(*Traffic)(nil),                 // 24: rackswarm.tracker.v1.Traffic
+	(*Assignments)(nil),             // 25: rackswarm.tracker.v1.Assignments
+	(*LinkCounter)(nil),             // 26: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),          // 27: rackswarm.tracker.v1.ReleaseTraffic
 }
 var file_internal_format_trackerpb_tracker_proto_depIdxs = []int32{
-	19, // 0: rackswarm.tracker.v1.Member.departure_position:type_name -> rackswarm.record.v1.Position
+	21, // 0: rackswarm.tracker.v1.Member.departure_position:type_name -> rackswarm.record.v1.Position
 	1,  // 1: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
-	19, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
-	19, // 4: rackswarm.tracker.v1.Inventory.unstored_position:type_name -> rackswarm.record.v1.Position
+	21, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
+	21, // 4: rackswarm.tracker.v1.Inventory.unstored_position:type_name -> rackswarm.record.v1.Position
 	1,  // 5: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
 	6,  // 6: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
 	5,  // 7: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	20, // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	21, // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	22, // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	22, // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	23, // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	24, // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
 	3,  // 11: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
 	8,  // 12: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
-	20, // 13: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
-	4,  // 14: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
-	9,  // 15: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
-	3,  // 16: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	19, // 17: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
-	23, // 18: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
-	19, // 19: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
-	19, // 20: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
-	0,  // 21: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	3,  // 22: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 23: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	20, // 24: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	21, // 25: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	3,  // 26: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	17, // 27: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	24, // 28: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	25, // 29: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	12, // 13: rackswarm.tracker.v1.NodeMessage.reread_result:type_name -> rackswarm.tracker.v1.RereadResult
+	22, // 14: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
+	4,  // 15: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
+	9,  // 16: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
+	3,  // 17: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	21, // 18: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	25, // 19: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
+	11, // 20: rackswarm.tracker.v1.TrackerMessage.rereads:type_name -> rackswarm.tracker.v1.Reread
+	21, // 21: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
+	21, // 22: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
+	0,  // 23: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
+	3,  // 24: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 25: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	22, // 26: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	23, // 27: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 28: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	19, // 29: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	26, // 30: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	27, // 31: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_tracker_proto_init() }
@@ -1705,7 +1868,7 @@ func file_internal_format_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_tracker_proto_rawDesc), len(file_internal_format_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,7 @@ func newReconciler(n *node) *reconciler {
 	config.ListUnchecked = n.store.ListUnchecked
 	replicas := replica.NewSet(config)
 	n.store.SetEvictionCheck(replicas.ConfirmEviction)
+	n.session.SetRereadFunc(replicas.RereadCopy)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)
 	return &reconciler{store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, isolation: newIsolationDetector(n.gossip, n.session.HasSilentMajority), switchers: map[string]*switcher{}}

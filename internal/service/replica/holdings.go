@@ -134,7 +134,7 @@ func (s *Set) RegisterHoldings(routes *http.ServeMux, listComplete func() []mani
 	}
 	routes.Handle("POST "+holdingsPath, transport.NewHandler(maxHoldingsRequestSize, serve))
 	routes.Handle("POST "+leasePath, transport.NewHandler(maxLeaseRequestSize, s.handleLeaseRequest))
-	routes.Handle("POST "+rereadPath, transport.NewHandler(maxHoldingsRequestSize, s.handleRereadRequest))
+	routes.Handle("POST "+rereadPath, newRereadHandler(s.handleReread))
 	routes.Handle("POST "+storedPiecesPath, transport.NewHandler(maxHoldingsRequestSize, s.handleStoredPiecesRequest))
 }
 

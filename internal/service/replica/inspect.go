@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -37,7 +38,7 @@ type Reread struct {
 }
 
 // RequestReread returns once the node at address has read its copy of a release. It then repairs a damaged one
-// that a channel names. Unless forwardedNodeName is empty, the origin at address asks that node instead.
+// that a channel names. Unless forwardedNodeName is empty, the origin or tracker at address asks that node instead.
 // With a PinRequesterID, it fails once the node at address has answered no probe for RereadProbeTimeout.
 func RequestReread(ctx context.Context, dialer *transport.Dialer, address, forwardedNodeName string, reread Reread) (isIntact bool, err error) {
 	request := &replicapb.RereadRequest{ManifestDigest: reread.ManifestDigest[:], ForwardedNodeName: forwardedNodeName, LeaseRequesterId: reread.PinRequesterID}
@@ -76,24 +77,47 @@ func callWithProbes(ctx context.Context, sendRequest, sendProbe func(context.Con
 	return sendRequest(ctx)
 }
 
-func (s *Set) handleRereadRequest(ctx context.Context, request *replicapb.RereadRequest) (_ *replicapb.RereadResponse, err error) {
-	var response replicapb.RereadResponse
-	switch digest, nodeName := request.GetManifestDigest(), request.GetForwardedNodeName(); {
-	case len(digest) != len(manifest.Digest{}):
-		err = fmt.Errorf("manifest_digest has %d bytes, expected %d", len(digest), len(manifest.Digest{}))
-	case s.plan.Load() == nil:
-		err = ErrStarting
-	case nodeName == "":
-		response.IsIntact = s.rereadCopy(ctx, Reread{manifest.Digest(digest), request.GetLeaseRequesterId()})
-	case s.config.ForwardReread == nil:
-		err = errors.New("only an origin forwards a reread")
-	default:
-		response.IsIntact, err = s.config.ForwardReread(ctx, nodeName, Reread{manifest.Digest(digest), request.GetLeaseRequesterId()})
-	}
-	return &response, err
+// rereadFunc has the node called nodeName, or this one if that is empty, read its copy of a release.
+type rereadFunc = func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
+
+func newRereadHandler(handleReread rereadFunc) http.Handler {
+	return transport.NewHandler(maxHoldingsRequestSize, func(ctx context.Context, request *replicapb.RereadRequest) (*replicapb.RereadResponse, error) {
+		digest := request.GetManifestDigest()
+		if len(digest) != len(manifest.Digest{}) {
+			return nil, fmt.Errorf("manifest_digest has %d bytes, expected %d", len(digest), len(manifest.Digest{}))
+		}
+		isIntact, err := handleReread(ctx, request.GetForwardedNodeName(), Reread{manifest.Digest(digest), request.GetLeaseRequesterId()})
+		return &replicapb.RereadResponse{IsIntact: isIntact}, err
+	})
 }
 
-func (s *Set) rereadCopy(ctx context.Context, reread Reread) (isIntact bool) {
+// RegisterForwarder answers RequestReread and its probes for a process that stores no release. It returns the paths that it serves.
+func RegisterForwarder(routes *http.ServeMux, forwardReread rereadFunc) (paths []string) {
+	routes.Handle("POST "+rereadPath, newRereadHandler(forwardReread))
+	routes.Handle("POST "+holdingsPath, transport.NewHandler(maxHoldingsRequestSize, func(context.Context, *replicapb.HoldingsRequest) (*replicapb.HoldingsResponse, error) {
+		return &replicapb.HoldingsResponse{}, nil
+	}))
+	return []string{rereadPath, holdingsPath}
+}
+
+// RereadCopy implements trackerclient.RereadFunc.
+func (s *Set) RereadCopy(ctx context.Context, manifestDigest manifest.Digest, leaseRequesterID uint64) (isIntact bool, err error) {
+	return s.handleReread(ctx, "", Reread{manifestDigest, leaseRequesterID})
+}
+
+func (s *Set) handleReread(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error) {
+	switch {
+	case s.plan.Load() == nil:
+		return false, ErrStarting
+	case nodeName == "":
+		return s.rereadAndPin(ctx, reread), nil
+	case s.config.ForwardReread == nil:
+		return false, errors.New("a server forwards no reread")
+	}
+	return s.config.ForwardReread(ctx, nodeName, reread)
+}
+
+func (s *Set) rereadAndPin(ctx context.Context, reread Reread) (isIntact bool) {
 	if reread.PinRequesterID == 0 {
 		return s.config.VerifyStored(ctx, reread.ManifestDigest)
 	}

@@ -42,6 +42,7 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	handleReadOnly("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))
 	handleReadOnly("GET "+trackerpb.PathReports, t.requireCaughtUp(http.HandlerFunc(t.serveReports)))
 	server.AllowPublishers(trackerpb.PathSubmit, trackerpb.PathDiscovery, trackerpb.PathProcess)
+	t.registerRereads(server, mux)
 	routes := http.NewServeMux()
 	routes.Handle("/", transport.RequireOperator(mux))
 	routes.Handle("POST "+legacyreload.Path, transport.NewHandler(legacyreload.MaxMessageSize, t.answerLegacyAgent))

@@ -243,6 +243,9 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	if err := fleetstatus.ValidateDetails(message.GetDetails()); err != nil {
 		return err
 	}
+	if result := message.GetRereadResult(); result != nil {
+		t.deliverRereadResult(result)
+	}
 	uploaded := t.decodeUpload(current, message.GetEnvelopes())
 	for _, envelope := range message.GetForkEnvelopes() {
 		t.decodeUpload(current, [][]byte{envelope}) // the ledger remembers the fork

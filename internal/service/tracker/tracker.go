@@ -75,6 +75,9 @@ type Tracker struct {
 	isDiskConfirmed atomic.Bool // confirmDisk has run since the start, and since any loss
 	mountFile       *mountFile
 
+	// rereadResults has, by ID, a channel of capacity 1 for each running forwardReread.
+	rereadResults sync.Map
+
 	// adoptions and histories are stored by separate goroutines, so that older records do not delay catch-up.
 	adoptions            chan *record.Record
 	histories            chan [][]byte // newest first

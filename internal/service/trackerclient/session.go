@@ -83,6 +83,7 @@ type Session struct {
 	groupConfirmed      chan struct{}
 	markGroupConfirmed  func()
 	suspension          suspensionDetector
+	rereadCopy          RereadFunc // may be nil
 
 	saveMutex     sync.Mutex // orders the writes of the peer list; taken before mutex
 	isSaveFailing bool

@@ -178,6 +178,8 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 	c.reportTimer = time.NewTimer(trackerpb.MinReportInterval)
 	defer c.reportTimer.Stop()
 	c.encoder.reset()
+	rereads := newRereadRunner(c.session.rereadCopy)
+	defer rereads.cancelRereads()
 	wasTableReset := c.session.hasResetTable()
 	ledger := c.session.config.Ledger
 	ledgerChanged := ledger.WatchChanges()
@@ -190,6 +192,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			Member: member, InstanceId: c.session.instanceID, HasLostDisk: c.session.config.HasLostDisk != nil && c.session.config.HasLostDisk(),
 			HasStaleDisk:   c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(),
 			IsContinuous:   wakeup.IsClosed(c.session.groupConfirmed) && !c.session.WasSuspended() && ledger.GetStoreError() == nil,
+			AnswersRereads: c.session.rereadCopy != nil,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
 			AcceptsCompressedMembership: true, ReplacedProcessIds: c.processIDs[:max(0, len(c.processIDs)-1)], EventCheckpoint: c.session.raiseEventCheckpoint(0),
 		}}, false)
@@ -206,7 +209,10 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		case <-ctx.Done():
 			return ctx.Err()
 		case message := <-messages:
+			rereads.applyRequests(ctx, message.GetRereads())
 			err = c.handleMessage(message)
+		case result := <-rereads.results:
+			err = c.sendReport(&trackerpb.NodeMessage{RereadResult: result}, false)
 		case <-c.reportTimer.C:
 			if c.session.WasSuspended() {
 				c.checkCaughtUp()
