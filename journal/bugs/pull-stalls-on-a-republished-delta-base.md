@@ -8,6 +8,6 @@
 
 **Fix.** The answer lists every kept release with that manifest, and the node serves each until it no longer keeps the files. A request for a release that is served anyway no longer takes one of the eight slots for requested releases.
 
-**Cost and limits.** More than eight concurrent pulls of different releases that are delta bases, or older than a node's 32 newest rollback releases, still take turns. Each repeats its request after a stall of 5 s.
+**Cost and limits.** The requested releases have a [limit](concurrent-pulls-took-turns.md).
 
 **Tests.** `TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase`, `TestRequestForAServedReleaseDisplacesNoOther`

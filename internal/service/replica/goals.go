@@ -47,8 +47,8 @@ type decisionInputs struct {
 	basePinDuration time.Duration
 	// servesRetained is set if Config.FindRetained is.
 	servesRetained bool
-	// requestedIDs are the last releases whose manifests were fetched for a refill or a pull. They are served beyond the limit.
-	requestedIDs []manifest.Digest
+	// requestedReleases are the last releases whose manifests were fetched for a refill or a pull. They are served beyond the limit.
+	requestedReleases []requestedRelease
 }
 
 // findDownload returns the release for which the later ones of channel are deferred, or nil.
@@ -129,7 +129,7 @@ func (d *decisionInputs) listNewlyComplete() map[manifest.Digest]record.Position
 	return completed
 }
 
-// addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks, those of requestedIDs,
+// addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks, those of requestedReleases,
 // and each that is active in its channel.
 func (d *decisionInputs) addRetainedGoals(goals map[manifest.Digest]Goal) {
 	maxGoalCount := len(goals) + maxServedRetainedCount
@@ -143,9 +143,9 @@ func (d *decisionInputs) addRetainedGoals(goals map[manifest.Digest]Goal) {
 			goals[entry.ID] = Goal{Release: d.findRelease(entry.ID), isRetained: true, offersManifest: isActive}
 		}
 	}
-	for _, id := range d.requestedIDs {
-		if _, isNeeded := goals[id]; !isNeeded {
-			goals[id] = Goal{Release: d.findRelease(id), isRetained: true}
+	for _, requested := range d.requestedReleases {
+		if _, isNeeded := goals[requested.id]; !isNeeded {
+			goals[requested.id] = Goal{Release: d.findRelease(requested.id), isRetained: true}
 		}
 	}
 }

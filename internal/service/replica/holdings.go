@@ -21,7 +21,6 @@ const holdingsPath = "/v1/holdings"
 const (
 	maxHoldingsRequestSize  = 1 << 10
 	maxHoldingsResponseSize = 2 * manifest.MaxEncodedSize
-	maxRequestedCount       = 8
 )
 
 // ErrStarting is the answer of a node that does not know its holdings yet. A caller receives only its text.
@@ -138,15 +137,17 @@ func (s *Set) RegisterHoldings(routes *http.ServeMux, listComplete func() []mani
 	routes.Handle("POST "+storedPiecesPath, transport.NewHandler(maxHoldingsRequestSize, s.handleStoredPiecesRequest))
 }
 
-// serveRequestedRelease adds the results of listKept to requestedIDs. One that the node serves anyway displaces no other.
+// serveRequestedRelease adds the results of listKept to requestedReleases. One that the node serves anyway displaces no other.
 func (s *Set) serveRequestedRelease(plan *Plan, manifestDigest []byte) {
-	s.applyMutex.Lock()
-	defer s.applyMutex.Unlock()
 	for _, release := range plan.listKept(manifestDigest) {
-		if plan.replicas[release.GetID()] == nil && !slices.Contains(s.requestedIDs, release.GetID()) {
-			s.requestedIDs = append([]manifest.Digest{release.GetID()}, s.requestedIDs[:min(len(s.requestedIDs), maxRequestedCount-1)]...)
-			s.Wake()
+		if plan.replicas[release.GetID()] != nil {
+			continue
 		}
+		requested := requestedRelease{release.GetID(), s.countOfferedPieces(release.ManifestDigest)}
+		s.applyMutex.Lock()
+		s.requestedReleases = addRequestedRelease(s.requestedReleases, requested)
+		s.applyMutex.Unlock()
+		s.Wake()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/retention"
+	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica/replicapb"
@@ -152,7 +153,7 @@ func TestReleaseThatAnOriginRefillsIsServedBeyondTheLimit(t *testing.T) {
 	f.servesRetained = true
 	require.NotContains(t, f.selectGoals(), computeID("v1"))
 	set.serveRequestedRelease(&Plan{config: &Config{}, channels: f.channels, list: f.list}, digest[:])
-	f.requestedIDs = set.requestedIDs
+	f.requestedReleases = set.requestedReleases
 	require.Contains(t, f.selectGoals(), computeID("v1"))
 }
 
@@ -259,17 +260,42 @@ func TestDeletedReleaseNoLongerCountsAsOnceComplete(t *testing.T) {
 func TestRequestForAServedReleaseDisplacesNoOther(t *testing.T) {
 	f, set := newDecisionFixture("a"), NewSet(Config{})
 	served := map[manifest.Digest]*replica{}
-	for index := range maxRequestedCount + 1 {
+	for index := range maxRequestedPieceCount/pieceset.MaxPieceCount + 1 {
 		name := fmt.Sprint("v", index)
 		if f.rollOutReleases("a", name); index > 0 {
 			served[computeID(name)] = &replica{}
 		}
 	}
-	for index := range maxRequestedCount + 1 {
+	for index := range maxRequestedPieceCount/pieceset.MaxPieceCount + 1 {
 		digest := computeID(fmt.Sprint("manifest of v", index))
 		set.serveRequestedRelease(&Plan{config: &Config{}, channels: f.channels, list: f.list, replicas: served}, digest[:])
 	}
-	require.Equal(t, []manifest.Digest{computeID("v0")}, set.requestedIDs)
+	require.Equal(t, []requestedRelease{{computeID("v0"), pieceset.MaxPieceCount}}, set.requestedReleases)
+}
+
+// sizedPieces is a RetainedPieces that only knows its number of pieces.
+type sizedPieces struct {
+	RetainedPieces
+
+	pieceCount int
+}
+
+func (p sizedPieces) ListEncodedCuts() (pieceSizes, extentPieces []int32) {
+	return make([]int32, p.pieceCount), nil
+}
+
+func TestRequestedReleasesAreLimitedByTheirPieces(t *testing.T) {
+	const releaseCount = 20
+	for pieceCount, expectedCount := range map[int]int{60_000: releaseCount, pieceset.MaxPieceCount: 8} {
+		f, set := newDecisionFixture("a"), NewSet(Config{FindRetained: func(manifest.Digest) RetainedPieces { return sizedPieces{pieceCount: pieceCount} }})
+		for index := range releaseCount {
+			f.rollOutReleases("a", fmt.Sprint("v", index))
+			digest := computeID(fmt.Sprint("manifest of v", index))
+			set.serveRequestedRelease(&Plan{config: &Config{}, channels: f.channels, list: f.list}, digest[:])
+		}
+		require.Len(t, set.requestedReleases, expectedCount)
+		require.Equal(t, computeID(fmt.Sprint("v", releaseCount-1)), set.requestedReleases[0].id)
+	}
 }
 
 func TestPendingSwitchDisplacesTheOldestReleaseUnlessThatIsActive(t *testing.T) {

@@ -3,15 +3,54 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/swarm/pieceset"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/content"
 )
 
 // maxServedRetainedCount leaves half of the pieces that peers accept of one node to the releases of the record.
 const maxServedRetainedCount = pieceset.MaxTotalPieceCount / pieceset.MaxPieceCount / 2
+
+const (
+	// maxRequestedPieceCount bounds the releases that a node serves on request, beyond maxServedRetainedCount.
+	maxRequestedPieceCount = 8 * pieceset.MaxPieceCount
+	// minChargedPieceCount limits their number to 1,024, since each has a replica.
+	minChargedPieceCount = maxRequestedPieceCount / 1024
+)
+
+// requestedRelease is a release whose manifest was fetched for a refill or a pull.
+type requestedRelease struct {
+	id         manifest.Digest
+	pieceCount int
+}
+
+// addRequestedRelease returns added, and then the leading others of releases that fit into maxRequestedPieceCount.
+func addRequestedRelease(releases []requestedRelease, added requestedRelease) []requestedRelease {
+	releases = slices.Insert(slices.DeleteFunc(releases, func(other requestedRelease) bool { return other.id == added.id }), 0, added)
+	totalCount := 0
+	for index, release := range releases {
+		if totalCount += max(release.pieceCount, minChargedPieceCount); totalCount > maxRequestedPieceCount {
+			return releases[:index]
+		}
+	}
+	return releases
+}
+
+// countOfferedPieces returns an upper bound for the pieces that serveRetained offers of a release. It may wait for the disk.
+func (s *Set) countOfferedPieces(manifestDigest manifest.Digest) int {
+	if s.config.FindRetained != nil {
+		if stored := s.config.FindRetained(manifestDigest); stored != nil {
+			if pieceSizes, extentPieces := stored.ListEncodedCuts(); pieceSizes != nil {
+				return min(max(len(pieceSizes), len(extentPieces)), pieceset.MaxPieceCount)
+			}
+		}
+	}
+	return pieceset.MaxPieceCount
+}
 
 // RetainedPieces is a stored release that is not open, so the engine may delete it at any time.
 // Its methods are called concurrently, and only ListEncodedCuts and ReadPiece wait for the disk.

@@ -103,9 +103,9 @@ type Set struct {
 	// leaseRereads lets the servers that rely on one copy at the same time share its reread.
 	leaseRereads singleflight.Group
 	// applyMutex keeps a lease from being granted for a release that Apply is displacing, and guards the next two fields.
-	applyMutex   sync.Mutex
-	requestedIDs []manifest.Digest // see decisionInputs
-	applied      chan struct{}     // closed by the next Apply; nil while nobody waits
+	applyMutex        sync.Mutex
+	requestedReleases []requestedRelease // see decisionInputs
+	applied           chan struct{}      // closed by the next Apply; nil while nobody waits
 
 	wake, listChanged, collection wakeup.Signal
 	hasUploadChanged              atomic.Bool
@@ -312,13 +312,13 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	channels = s.leases.addLeasedReleases(channels, time.Now())
-	s.requestedIDs = slices.DeleteFunc(s.requestedIDs, func(id manifest.Digest) bool {
-		entry := s.list.Load().committedByID[id]
+	s.requestedReleases = slices.DeleteFunc(s.requestedReleases, func(requested requestedRelease) bool {
+		entry := s.list.Load().committedByID[requested.id]
 		return entry == nil || s.isUnretained[entry.ManifestDigest]
 	})
 	inputs := decisionInputs{
 		state: s.state, channels: channels, list: s.list.Load().list, index: s.list.Load(), inherited: *s.inherited.Load(), statuses: map[manifest.Digest]Status{},
-		now: time.Now(), basePinDuration: s.config.BasePinDuration, servesRetained: s.config.FindRetained != nil, requestedIDs: s.requestedIDs,
+		now: time.Now(), basePinDuration: s.config.BasePinDuration, servesRetained: s.config.FindRetained != nil, requestedReleases: s.requestedReleases,
 	}
 	for id, closing := range s.closing {
 		if wakeup.IsClosed(closing.done) {
