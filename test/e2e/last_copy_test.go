@@ -156,3 +156,21 @@ func TestServersDoNotEvictTheLastIntactCopiesBesideARottedOneOnTheOrigin(t *test
 	publishSequence(t, fleet, 3, 3, largeSize, "--wait")
 	fleet.MustRun("rollback", "v1", "--wait")
 }
+
+func TestFullServersEvictWhatTheirSwitchExpiresBesideAnOriginWithAFailedDisk(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	disk, fullAgent := restartOnVolume(t, fleet.Origins[0], "ext4"), fleet.Agents[0]
+	restartOnSmallDisk(t, fullAgent, 2*largeSize+largeSize/2)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
+	fullAgent.Stop()
+	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1")
+	fleet.StartAgent("ams", "r1")
+	waitForServerCounts(t, fleet, 1, 0)
+	waitForHolders(t, fleet, 1, "v1")
+	disk.abortJournal()
+	WaitUntil(t, "the origin is no holder", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", 2), "v3") })
+	fullAgent.Start()
+	waitForServerCounts(t, fleet, 2, 0)
+}

@@ -65,9 +65,9 @@ func (o *Origin) forgetDeletions() {
 	}
 }
 
-// expectsRefill implements replica.Config.ExpectsRefill.
+// expectsRefill implements replica.Config.ExpectsRefill. It also selects the leased releases, since servers rely only on leased copies of those.
 func (o *Origin) expectsRefill(manifestDigest manifest.Digest) bool {
-	return o.config.HasUnusableDisk() || !o.isComplete(manifestDigest) && !o.shortages.isLasting(manifestDigest)
+	return !o.isComplete(manifestDigest) && (o.config.HasUnusableDisk() || !o.shortages.isLasting(manifestDigest))
 }
 
 // runLeases asks the servers to keep the rollback releases that the origin has yet to refill, until ctx ends.
@@ -80,7 +80,7 @@ func (o *Origin) runLeases(ctx context.Context) {
 		o.forgetDeletions()
 		var missingDigests []manifest.Digest
 		for _, missing := range o.listMissingReleases() {
-			if !o.shortages.isLasting(missing.ManifestDigest) {
+			if o.expectsRefill(missing.ManifestDigest) {
 				missingDigests = append(missingDigests, missing.ManifestDigest)
 			}
 		}

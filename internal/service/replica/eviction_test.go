@@ -147,3 +147,19 @@ func TestRefillLeaseLapsesOnlyWhileEveryOriginAnswers(t *testing.T) {
 		require.Equal(t, isStopped, len(leasedIDs) > 0)
 	}
 }
+
+func TestOnlyARefillOrARollbackNeedsAReleaseThatTheSwitchExpires(t *testing.T) {
+	f := newDecisionFixture("a")
+	f.rollOutReleases("a", "v1", "v2")
+	f.stageRelease("a", "fix")
+	channels := []Channel{{Name: "a", Pending: f.state.GetChannel("a").Staged, RetainedIDs: []manifest.Digest{computeID("v2"), computeID("v1")}}}
+	for _, isConfirmation := range []bool{false, true} {
+		var leases leaseTable
+		plan, request := &Plan{State: f.state, config: &Config{RetainedReleaseCount: 2}, channels: channels, list: f.list}, newLeaseRequest(1, false, computeID("manifest of v1"))
+		request.Verifies = isConfirmation
+		require.True(t, leases.grantLease(request, plan.ListRetained(), startTime))
+		plan.channels = leases.addLeasedReleases(channels, startTime)
+		isNeeded := slices.ContainsFunc(plan.ListRetained(), func(holding Holding) bool { return holding.Name == "v1" && holding.isNeeded })
+		require.Equal(t, !isConfirmation, isNeeded)
+	}
+}

@@ -28,7 +28,7 @@ type Channel struct {
 	// Refill is the retained release that the node downloads, or nil.
 	Refill *record.Release
 
-	// leasedIDs are those of RetainedIDs that a lease keeps, and pinnedIDs those that a rollback is about to commit.
+	// leasedIDs are those of RetainedIDs that a refill's or a rollback's lease keeps, and pinnedIDs those that a rollback is about to commit.
 	leasedIDs, pinnedIDs []manifest.Digest
 }
 

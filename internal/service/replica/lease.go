@@ -105,7 +105,9 @@ func (t *leaseTable) addLeasedReleases(channels []Channel, now time.Time) []Chan
 			if index < 0 {
 				continue
 			}
-			channels[index].leasedIDs = append(slices.Clip(channels[index].leasedIDs), holding.GetID())
+			if lease := t.leases[requesterID]; lease.isForRefill || lease.pins {
+				channels[index].leasedIDs = append(slices.Clip(channels[index].leasedIDs), holding.GetID())
+			}
 			if t.leases[requesterID].pins {
 				channels[index].pinnedIDs = append(slices.Clip(channels[index].pinnedIDs), holding.GetID())
 			}
