@@ -170,7 +170,7 @@ func TestFullServersEvictWhatTheirSwitchExpiresBesideAnOriginWithAFailedDisk(t *
 	waitForServerCounts(t, fleet, 1, 0)
 	waitForHolders(t, fleet, 1, "v1")
 	disk.abortJournal()
-	WaitUntil(t, "the origin is no holder", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", 2), "v3") })
+	WaitUntil(t, "the origin reports its failed disk", func() bool { return strings.Contains(fleet.Run("status", "--json").Stdout, "read-only") })
 	fullAgent.Start()
 	waitForServerCounts(t, fleet, 2, 0)
 }
