@@ -101,7 +101,7 @@ func TestNewOriginWaitsForAServerThatIsLoadingItsManifests(t *testing.T) {
 	WaitUntil(t, "the origin has surveyed the servers", func() bool {
 		status, body := fetchPage(t, metricsAddress, "/readyz")
 		isReady = status == http.StatusOK
-		return isReady || strings.Contains(body, "a server may hold it")
+		return isReady || strings.Contains(body, `node "agent-1" has last reported it`)
 	})
 	require.NotContains(t, agent.ReadStderr(), "node started")
 	require.False(t, isReady, "a starting server holds releases that the origin lacks")
@@ -110,6 +110,26 @@ func TestNewOriginWaitsForAServerThatIsLoadingItsManifests(t *testing.T) {
 	fleet.WaitUntilServers("is unreachable", func(server ServerStatus) bool { return server.State == "unreachable" })
 	fleet.MustRun("remove-node", agent.Name)
 	WaitUntil(t, "the origin is ready", func() bool {
+		status, _ := fetchPage(t, metricsAddress, "/readyz")
+		return status == http.StatusOK
+	})
+}
+
+func TestNewOriginDoesNotWaitForAStoppedServerWithoutTheRelease(t *testing.T) {
+	t.Parallel()
+	fleet, metricsAddress := StartFleet(t, 0), ReserveAddress(t)
+	origin := fleet.Origins[0]
+	publishSequence(t, fleet, 1, 2, smallSize, "--copies", "1")
+	fleet.StartAgent("ams", "r1")
+	stoppedAgent := fleet.StartAgent("ams", "r1")
+	waitForHolders(t, fleet, 3, "v2")
+	stoppedAgent.Stop()
+	origin.Stop()
+	origin.EraseDataDirectory()
+	origin.Args = append(origin.Args, "--metrics-listen", metricsAddress)
+	origin.Start()
+	origin.WaitForStderr("node started")
+	WaitUntil(t, "the origin is ready without v1", func() bool {
 		status, _ := fetchPage(t, metricsAddress, "/readyz")
 		return status == http.StatusOK
 	})

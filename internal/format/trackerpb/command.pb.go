@@ -439,6 +439,103 @@ func (x *ProbeRequest) GetAddress() string {
 	return ""
 }
 
+// HoldersRequest asks for the servers whose last report has a release.
+type HoldersRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Channel        string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	ManifestDigest []byte                 `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HoldersRequest) Reset() {
+	*x = HoldersRequest{}
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldersRequest) ProtoMessage() {}
+
+func (x *HoldersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldersRequest.ProtoReflect.Descriptor instead.
+func (*HoldersRequest) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HoldersRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *HoldersRequest) GetManifestDigest() []byte {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return nil
+}
+
+type Holders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeNames     []string               `protobuf:"bytes,1,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holders) Reset() {
+	*x = Holders{}
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holders) ProtoMessage() {}
+
+func (x *Holders) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holders.ProtoReflect.Descriptor instead.
+func (*Holders) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Holders) GetNodeNames() []string {
+	if x != nil {
+		return x.NodeNames
+	}
+	return nil
+}
+
 // Discovery is what a command needs before it forms or recovers the group.
 type Discovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +559,7 @@ type Discovery struct {
 
 func (x *Discovery) Reset() {
 	*x = Discovery{}
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +571,7 @@ func (x *Discovery) String() string {
 func (*Discovery) ProtoMessage() {}
 
 func (x *Discovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +584,7 @@ func (x *Discovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discovery.ProtoReflect.Descriptor instead.
 func (*Discovery) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Discovery) GetHead() *Head {
@@ -561,7 +658,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[6]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +670,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[6]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +683,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitRequest) GetEnvelope() []byte {
@@ -629,7 +726,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +738,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +751,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitResponse) GetIsCommitted() bool {
@@ -707,7 +804,13 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
 	"\fProbeRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xdd\x02\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"S\n" +
+	"\x0eHoldersRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"(\n" +
+	"\aHolders\x12\x1d\n" +
+	"\n" +
+	"node_names\x18\x01 \x03(\tR\tnodeNames\"\xdd\x02\n" +
 	"\tDiscovery\x12.\n" +
 	"\x04head\x18\x01 \x01(\v2\x1a.rackswarm.tracker.v1.HeadR\x04head\x12\x1d\n" +
 	"\n" +
@@ -740,7 +843,7 @@ func file_internal_format_trackerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_format_trackerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_format_trackerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_format_trackerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_format_trackerpb_command_proto_goTypes = []any{
 	(HeadRequest_Consistency)(0), // 0: rackswarm.tracker.v1.HeadRequest.Consistency
 	(*HeadRequest)(nil),          // 1: rackswarm.tracker.v1.HeadRequest
@@ -748,20 +851,22 @@ var file_internal_format_trackerpb_command_proto_goTypes = []any{
 	(*Head)(nil),                 // 3: rackswarm.tracker.v1.Head
 	(*Process)(nil),              // 4: rackswarm.tracker.v1.Process
 	(*ProbeRequest)(nil),         // 5: rackswarm.tracker.v1.ProbeRequest
-	(*Discovery)(nil),            // 6: rackswarm.tracker.v1.Discovery
-	(*SubmitRequest)(nil),        // 7: rackswarm.tracker.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 8: rackswarm.tracker.v1.SubmitResponse
-	(*Member)(nil),               // 9: rackswarm.tracker.v1.Member
-	(*GroupStatus)(nil),          // 10: rackswarm.tracker.v1.GroupStatus
-	(*recordpb.Voters)(nil),      // 11: rackswarm.record.v1.Voters
+	(*HoldersRequest)(nil),       // 6: rackswarm.tracker.v1.HoldersRequest
+	(*Holders)(nil),              // 7: rackswarm.tracker.v1.Holders
+	(*Discovery)(nil),            // 8: rackswarm.tracker.v1.Discovery
+	(*SubmitRequest)(nil),        // 9: rackswarm.tracker.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 10: rackswarm.tracker.v1.SubmitResponse
+	(*Member)(nil),               // 11: rackswarm.tracker.v1.Member
+	(*GroupStatus)(nil),          // 12: rackswarm.tracker.v1.GroupStatus
+	(*recordpb.Voters)(nil),      // 13: rackswarm.record.v1.Voters
 }
 var file_internal_format_trackerpb_command_proto_depIdxs = []int32{
 	0,  // 0: rackswarm.tracker.v1.HeadRequest.consistency:type_name -> rackswarm.tracker.v1.HeadRequest.Consistency
-	9,  // 1: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
+	11, // 1: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
-	10, // 3: rackswarm.tracker.v1.Head.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	11, // 4: rackswarm.tracker.v1.Head.voters:type_name -> rackswarm.record.v1.Voters
-	11, // 5: rackswarm.tracker.v1.Head.dropped_voters:type_name -> rackswarm.record.v1.Voters
+	12, // 3: rackswarm.tracker.v1.Head.group:type_name -> rackswarm.tracker.v1.GroupStatus
+	13, // 4: rackswarm.tracker.v1.Head.voters:type_name -> rackswarm.record.v1.Voters
+	13, // 5: rackswarm.tracker.v1.Head.dropped_voters:type_name -> rackswarm.record.v1.Voters
 	3,  // 6: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
@@ -783,7 +888,7 @@ func file_internal_format_trackerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_command_proto_rawDesc), len(file_internal_format_trackerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

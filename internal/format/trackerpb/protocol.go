@@ -42,6 +42,9 @@ const PathHistory = "/v3/tracker/history"
 // PathRelay returns to the leader the reports of servers that it does not reach. Node credentials may call it.
 const PathRelay = "/v5/tracker/relay"
 
+// PathHolders answers an origin's HoldersRequest.
+const PathHolders = "/v5/tracker/holders"
+
 // PathPoll is the call with which the members of a group exchange their status and newest record.
 const PathPoll = "/v3/tracker/poll"
 

@@ -22,7 +22,7 @@ func newOriginRole(n *node) originRole {
 		Config: n.buildReplicaConfig(), DataDirectory: n.config.DataDirectory, Store: n.store, CheckDiskHang: n.disk.CheckHang,
 		StoreOptions:        piecestore.Options{Logger: n.config.Logger, ReserveBytes: n.config.ReserveBytes, MinReservePercent: n.config.MinReservePercent, OnDeletion: n.config.logOriginDeletion},
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
-		GetSnapshot:         trackerclient.NewClient(n.config.TrackerAddresses, n.dialer).GetSnapshot,
+		ListHolders:         trackerclient.NewClient(n.config.TrackerAddresses, n.dialer).ListHolders,
 	})
 	created.Register(n.server, n.routes)
 	n.deltas.RegisterPlanning(n.routes)

@@ -52,8 +52,8 @@ type Config struct {
 	ScrubBytesPerSecond int64
 	// CheckDiskHang must not block.
 	CheckDiskHang func() error
-	// GetSnapshot asks the trackers for the last report of every node.
-	GetSnapshot func(context.Context) (*fleetstatus.Snapshot, error)
+	// ListHolders asks the trackers for the servers whose last report has a release.
+	ListHolders func(ctx context.Context, channel string, manifestDigest manifest.Digest) (nodeNames []string, err error)
 }
 
 // Origin is safe for concurrent use.

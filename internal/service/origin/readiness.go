@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/support/wakeup"
@@ -66,11 +64,6 @@ func (o *Origin) findBacklog(ctx context.Context) (awaitedDigest manifest.Digest
 	serverHoldings, serverFailures := o.surveyPeersWithErrors(ctx, false)
 	holdings = append(holdings, serverHoldings...)
 	// A large fleet always has a server that is down, so only one that is starting, or has last reported the release, delays readiness.
-	getSnapshot := sync.OnceValues(func() (*fleetstatus.Snapshot, error) {
-		ctx, cancel := context.WithTimeout(ctx, maxBacklogDelay)
-		defer cancel()
-		return o.config.GetSnapshot(ctx)
-	})
 	startingIndex := slices.IndexFunc(serverFailures, func(err error) bool { return strings.Contains(err.Error(), replica.ErrStarting.Error()) })
 	for _, release := range missing {
 		index := slices.IndexFunc(holdings, func(holding peerHolding) bool {
@@ -87,7 +80,7 @@ func (o *Origin) findBacklog(ctx context.Context) (awaitedDigest manifest.Digest
 		case index < 0 && uncheckedIndex >= 0:
 			return release.ManifestDigest, fmt.Errorf("%s, and node %q has yet to check its copy", description, holdings[uncheckedIndex].peer.Name)
 		case index < 0 && len(serverFailures) > 0 && !o.isComplete(release.ManifestDigest):
-			if err := checkSilentHolders(getSnapshot, holdings, &release); err != nil {
+			if err := o.checkSilentHolders(ctx, holdings, &release); err != nil {
 				return release.ManifestDigest, fmt.Errorf("%s, and a server may hold it: %w", description, err)
 			}
 		case index < 0, o.isComplete(release.ManifestDigest):
@@ -102,15 +95,16 @@ func (o *Origin) findBacklog(ctx context.Context) (awaitedDigest manifest.Digest
 }
 
 // checkSilentHolders fails if a server has none of holdings, and its last report has release.
-func checkSilentHolders(getSnapshot func() (*fleetstatus.Snapshot, error), holdings []peerHolding, release *replica.Holding) error {
-	snapshot, err := getSnapshot()
+func (o *Origin) checkSilentHolders(ctx context.Context, holdings []peerHolding, release *replica.Holding) error {
+	ctx, cancel := context.WithTimeout(ctx, maxBacklogDelay)
+	defer cancel()
+	nodeNames, err := o.config.ListHolders(ctx, release.Channel, release.ManifestDigest)
 	if err != nil {
 		return fmt.Errorf("no tracker has listed the holders: %w", err)
 	}
-	for _, server := range snapshot.ListServers(release.Channel) {
-		hasAnswered := func(holding peerHolding) bool { return holding.peer.Name == server.Name }
-		if server.IsHolder(release.Channel, release.ManifestDigest) && !slices.ContainsFunc(holdings, hasAnswered) {
-			return fmt.Errorf("node %q has last reported it; start that server, or run remove-node", server.Name)
+	for _, name := range nodeNames {
+		if !slices.ContainsFunc(holdings, func(holding peerHolding) bool { return holding.peer.Name == name }) {
+			return fmt.Errorf("node %q has last reported it; start that server, or run remove-node", name)
 		}
 	}
 	return nil

@@ -47,6 +47,7 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	routes.Handle("/", transport.RequireOperator(mux))
 	routes.Handle("POST "+legacyreload.Path, transport.NewHandler(legacyreload.MaxMessageSize, t.answerLegacyAgent))
 	routes.Handle("POST "+trackerpb.PathRelay, transport.NewHandler(trackerpb.MaxMessageSize, t.listRelayedReports))
+	routes.Handle("POST "+trackerpb.PathHolders, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listHolders)))
 	handleReadOnly("GET "+eventlog.Path, t.events)
 	routes.Handle("GET "+eventlog.Path, t.events) // for the other members
 	t.group.Register(server, routes)

@@ -1,0 +1,24 @@
+package trackerclient
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+)
+
+// ListHolders returns the names of the servers whose last report to any tracker has the release. Node credentials suffice.
+func (c *Client) ListHolders(ctx context.Context, channel string, manifestDigest manifest.Digest) (nodeNames []string, err error) {
+	answers, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) ([]string, error) {
+		var response trackerpb.Holders
+		err := c.call(ctx, address, trackerpb.PathHolders, &trackerpb.HoldersRequest{Channel: channel, ManifestDigest: manifestDigest[:]}, &response)
+		if transport.HasStatus(err, http.StatusForbidden) {
+			return nil, nil // The tracker has yet to be upgraded.
+		}
+		return response.GetNodeNames(), err
+	})
+	return slices.Concat(answers...), err
+}
