@@ -93,12 +93,23 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 
 // restoreSuccess ends no halt of a rollout whose state the trackers have kept, since encoded may be of a discarded history.
 func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange) {
-	if encoded.GetReleaseName() != rollout.ReleaseName || rollout.IsHalted() && rollout.Position.Compare(p.UnobservedPosition) > 0 {
+	successor := rollout // A recovery moves the halt with the release.
+	if active := p.channel.Active; active != nil && active.ContinuedPosition == rollout.Position {
+		successor = p.FindRollout(active.Position)
+	}
+	hasKeptHalt := func(rollout *Rollout) bool {
+		return rollout.IsHalted() && rollout.Position.Compare(p.UnobservedPosition) > 0
+	}
+	if encoded.GetReleaseName() != rollout.ReleaseName || hasKeptHalt(rollout) || hasKeptHalt(successor) {
 		return
 	}
 	rollout.ToleratedCount = max(rollout.ToleratedCount, int(encoded.GetToleratedCount()))
 	if rollout.Result == ResultNone {
 		p.markSucceeded(rollout, len(cmp.Or(findPlan(p.channel, rollout.Position), &record.Plan{}).Steps))
+	}
+	if successor != rollout { // before a report of this pass can fail it
+		p.continueSuccess()
+		p.restorePlan()
 	}
 }
 

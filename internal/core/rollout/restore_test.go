@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/test/knownissue"
 )
 
 // newMovedFleet returns a fleet whose plan of v2 and its fallback v1 a recovery has moved from the sequences 2 and 1, and two servers on v1.
@@ -74,4 +77,49 @@ func TestMovedPublicationKeepsItsSuccess(t *testing.T) {
 		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
 		require.Equal(t, expected, state.Channels["llm"].FindRollout(fleet.Position).Result)
 	}
+}
+
+// newSuccessBackup returns a server's copy of the success of v2 at position.
+func newSuccessBackup(t *testing.T, position record.Position) FailureBackup {
+	t.Helper()
+	encoded, err := proto.Marshal(&trackerpb.FailureBackup{Epoch: 9, Rollouts: []*trackerpb.RolloutChange{
+		{Position: record.EncodePosition(position), ReleaseName: "v2", Result: uint32(ResultSucceeded)},
+	}})
+	require.NoError(t, err)
+	return FailureBackup(encoded)
+}
+
+// findResultAfterACrash returns the result of a moved plan in a new cluster, if a server reports a crash at its earlier position.
+func findResultAfterACrash(backup FailureBackup) Result {
+	fleet, servers := newMovedFleet()
+	earlier := fleet.Channels["llm"].Active.ContinuedPosition
+	servers[0].Report = Report{RunningName: "v2", RunningPosition: earlier, IsLoaded: true, Fault: "crashed", FaultRecordPosition: earlier, MaxReloadPercent: 100}
+	servers[1].Report.FailureBackup = backup
+	state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}, IsNewCluster: true, ListeningTime: LossTimeout})
+	return state.Channels["llm"].FindRollout(fleet.Position).Result
+}
+
+func TestCopyOfASuccessPrecedesACrashAtTheEarlierPosition(t *testing.T) {
+	fleet, _ := newMovedFleet()
+	require.Equal(t, ResultSucceeded, findResultAfterACrash(newSuccessBackup(t, fleet.Channels["llm"].Active.ContinuedPosition)))
+}
+
+func TestSuccessThatOnlyAnOmittedTrackerKnewIsFinal(t *testing.T) {
+	knownissue.ExpectFailure(t, "without a copy of the success, a later crash rolls the plan back", findResultAfterACrash("") == ResultRolledBack)
+}
+
+func TestCopyOfADiscardedSuccessEndsNoHaltOfAMovedPlan(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	fleet.Channels["llm"].Plan.RollsBack = false
+	earlier := fleet.Channels["llm"].Active.ContinuedPosition
+	servers[0].Report.FailedName, servers[0].Report.FailedPosition, servers[0].Report.FailureCause = "v2", earlier, "exit status 1"
+	var channel Channel
+	channel.addRollout(earlier, "v2").PredatesCluster = true
+	input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}, ListeningTime: LossTimeout}
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, input)
+	require.True(t, state.Channels["llm"].FindRollout(fleet.Position).IsHalted())
+	servers[1].Report.FailureBackup = newSuccessBackup(t, earlier)
+	actual := Advance(Advance(state, input), input).Channels["llm"].FindRollout(fleet.Position)
+	require.Equal(t, ResultNone, actual.Result)
+	require.True(t, actual.IsHalted())
 }
