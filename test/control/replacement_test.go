@@ -138,3 +138,50 @@ func TestPlanFailsOnTheSecondReplacementOfItsOnlyServer(t *testing.T) {
 	current.servedName = ""
 	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
 }
+
+// deployWithJoinedServers adds count ephemeral servers to rack r1 during the first step, and returns them once the next one bakes.
+func (w *world) deployWithJoinedServers(plan record.Plan, count int) (joined []*server) {
+	w.deployUntilBaking(plan)
+	for index := range count {
+		joined = append(joined, w.addServer("r1", 10+index, nil))
+		joined[index].isEphemeral = true
+	}
+	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+	w.runFor(2 * time.Second)
+	return joined
+}
+
+func TestRestartOfJoinedServersEndsNoBake(t *testing.T) {
+	for count := 1; count <= 2; count++ {
+		w, plan := newWorld(t, 1, nil, 1), record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 40 * time.Second}
+		for _, joined := range w.deployWithJoinedServers(plan, count) {
+			joined.restartCleanly(3*time.Second, false)
+		}
+		bakeEnd := w.now + plan.BakeDuration
+		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+		require.GreaterOrEqual(t, w.now, bakeEnd, "%d servers", count)
+	}
+}
+
+func TestScaleInOfJoinedServersFailsNoPlan(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 1, 3), newRackPlan()
+	plan.MaxFailureCount, plan.BakeDuration = 2, 40*time.Second
+	joined := w.deployWithJoinedServers(plan, 2)
+	w.servers[1].servedName, w.servers[2].servedName = "", ""
+	w.runFor(5 * time.Second)
+	joined[0].stopProcess()
+	joined[1].stopProcess()
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestToleratedFailureDuringAHaltDoesNotProlongIt(t *testing.T) {
+	w := newWorld(t, 1, nil, 4, 1, 2)
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r1-0"}
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}, {{Rack: "r1"}}}, BakeDuration: 5 * time.Second, MaxFailureCount: 3}))
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.servers[0].servedName = ""
+	w.runFor(5 * time.Second)
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}

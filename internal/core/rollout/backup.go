@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -76,6 +77,11 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 			backups = append(backups, reported)
 		}
 	}
+	if backups[0].GetEpoch() > own.GetEpoch() { // What an outdated copy has restored stands only if these have it too.
+		for _, rollout := range p.Rollouts {
+			maps.DeleteFunc(rollout.Entries, func(_ string, entry Entry) bool { return entry.Cause == restoredCause })
+		}
+	}
 	for _, backup := range backups {
 		for _, encoded := range backup.GetRollouts() {
 			switch rollout := p.FindRollout(record.DecodePosition(encoded.GetPosition())); {
@@ -119,7 +125,7 @@ func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange
 	for _, encodedEntry := range encoded.GetEntries() {
 		name, entry := encodedEntry.GetNodeName(), decodeEntry(encodedEntry)
 		if entry.Presence != PresenceLost || entry.Cause != "" {
-			if entry.Cause = restoredCause; entry.Phase == PhaseGranted {
+			if entry.Cause = restoredCause; entry.Phase == PhaseGranted && !entry.IsRetry {
 				entry = revokeGrant(entry)
 			}
 		}

@@ -59,7 +59,7 @@ func (p *pass) grantActivations() {
 				continue
 			}
 			key := rackRollout{server.Location, rollout, p.occupiesSlot(rollout, server)}
-			if !p.needsSlot(rollout, server) {
+			if !p.needsSlot(rollout, server) || p.canResumeLostGrant(rollout, server) {
 				p.grantActivation(rollout, server)
 			} else if isFull[key] = isFull[key] || !p.hasFreeSlot(rollout, server.Location, key.isTransfer); !isFull[key] &&
 				!p.awaitsSoak(rollout, server) && !p.yieldsSlot(rollout, server) && !p.awaitsUngrantedClaims(server) {

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -140,8 +141,9 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 	if isPlanned && plan != nil && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) {
 		rollout.Halt = halt
 	}
-	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone && rollout.HaltingCount == 0 {
-		rollout.HaltingCount = len(failures)
+	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone {
+		// A later silence may end without a command, which must not end the halt.
+		rollout.HaltingCount = max(cmp.Or(rollout.HaltingCount, len(failures)), countFunc(failures, func(failure Failure) bool { return failure.Cause != "" }))
 	}
 }
 

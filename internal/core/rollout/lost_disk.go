@@ -45,3 +45,20 @@ func (p *pass) dropLostDisks(rollout *Rollout) {
 		maps.DeleteFunc(rollout.Entries, func(_ string, entry Entry) bool { return entry.HasLostDisk })
 	}
 }
+
+// canResumeLostGrant reports whether server has crashed in a hook whose grant the trackers have lost, and only unreachable servers
+// could keep it from repeating that. It is out of service until then, and reverts only at a second crash.
+func (p *pass) canResumeLostGrant(rollout *Rollout, server *Server) bool {
+	report := server.Report
+	if rollout.Position.Compare(p.UnobservedPosition) > 0 || report.RunningPosition != rollout.Position || report.IsLoaded || report.Fault == "" {
+		return false
+	}
+	return countFunc(p.racks[server.Location], func(other *Server) bool { return other.IsReachable && p.occupiesSlot(rollout, other) }) <
+		p.computeSlotCount(rollout, server.Location)
+}
+
+// awaitsEarlierServer reports whether emptied trackers have heard only new servers, while those with the FailureBackup may yet reconnect.
+func (p *pass) awaitsEarlierServer(rollout *Rollout) bool {
+	return rollout.LacksHistory && p.input.ListeningTime < LossTimeout && len(rollout.Entries) > 0 &&
+		!slices.ContainsFunc(p.servers, func(server *Server) bool { return server.IsReachable && !rollout.Entries[server.Name].HasJoined })
+}

@@ -132,7 +132,7 @@ type Rollout struct {
 	MissingCount int
 	// ToleratedCount is the limit of failures of its plan. It outlasts the plan, and a scale-in does not lower it.
 	ToleratedCount int
-	// HaltingCount is the number of failures that has halted the plan, until fewer remain. So no change of its servers ends that halt.
+	// HaltingCount is the number of failures that has halted the plan or was reported since, until fewer remain. So no change of its servers ends that halt.
 	HaltingCount int
 	// Halt applies to every rack. RackHalts omits HaltNone.
 	Halt      Halt

@@ -24,7 +24,7 @@ func (p *pass) advanceSteps(rollout *Rollout) {
 	if p.channel.GetPlan() != nil && plan.BakeDuration == 0 {
 		rollout.IsBaking = false // activate --skip-steps may have ended a bake, for which the servers of later steps would be late.
 	}
-	for rollout.MissingCount = 0; rollout.Result == ResultNone && p.toleratesFailures(rollout); {
+	for rollout.MissingCount = 0; rollout.Result == ResultNone && p.toleratesFailures(rollout) && !p.awaitsEarlierServer(rollout); {
 		counts, isLast := p.countStep(rollout, plan), rollout.StepIndex >= len(plan.Steps)
 		if isLast {
 			counts.absent, counts.excused = counts.absent+counts.excused, 0
@@ -120,8 +120,8 @@ func (p *pass) isCountedInSteps(server *Server) bool {
 }
 
 // expectsAddedServer reports whether one of the servers that the current step of plan adds may yet finish a bake.
-// One that has left cleanly may be restarting, or may get a replacement, for LossTimeout. Replacements count only
-// until more of them have left than the step had other servers, so that short-lived ones cannot prolong it indefinitely.
+// One that has left cleanly may be restarting, or may get a replacement, for LossTimeout. Late servers count only
+// until more of them have left than the step had other servers, or than one, so that short-lived ones cannot prolong it indefinitely.
 func (p *pass) expectsAddedServer(rollout *Rollout, plan *record.Plan) bool {
 	isAdded := func(member topology.Member) bool {
 		return plan.FindStepIndex(member) == rollout.StepIndex && !p.fleet.IsCordoned(member.Name)
@@ -130,22 +130,22 @@ func (p *pass) expectsAddedServer(rollout *Rollout, plan *record.Plan) bool {
 	for name, entry := range rollout.Entries {
 		switch {
 		case !isAdded(entry.toMember(name)):
-		case !entry.isReplacement():
+		case !entry.IsLate:
 			originalCount++
 		case entry.Presence == PresenceDeparted:
 			departedReplacementCount++
 		}
 	}
-	expectsReplacements := departedReplacementCount <= originalCount
+	expectsReplacements := departedReplacementCount <= max(originalCount, 1)
 	for name, entry := range rollout.Entries { // A new leader lacks p.leftServers.
 		if entry.Presence == PresenceDeparted && p.byName[name] == nil && p.input.ListeningTime < LossTimeout &&
-			isAdded(entry.toMember(name)) && (expectsReplacements || !entry.isReplacement()) {
+			isAdded(entry.toMember(name)) && (expectsReplacements || !entry.IsLate) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(slices.Concat(p.servers, p.leftServers), func(server *Server) bool {
 		entry := p.getEffectiveEntry(rollout, server.Name)
-		if isNew := entry.Phase == 0 && p.mayHaveJoined(server); isNew && server.HasLeft || (isNew || entry.isReplacement()) && !expectsReplacements {
+		if isNew := entry.Phase == 0 && p.mayHaveJoined(server); isNew && server.HasLeft || (isNew || entry.IsLate) && !expectsReplacements {
 			return false
 		}
 		return isAdded(server.Member) && !p.hasLeftBeforeRollout(server) && !entry.isFailure() && entry.Phase != PhaseExcused && !server.hasPassed(rollout.Position)
@@ -204,17 +204,31 @@ func (p *pass) countOffsetFailures(rollout *Rollout, failedCount int, isSelected
 
 // countDepartures returns the number of selected servers that have activated the release and left the fleet by a clean exit.
 // replacedCount is at most that: each selected server that is late, or has joined during the plan, replaces one.
+// One that has joined before the bake and left again has replaced none if the servers from before the plan are all still there.
 func (p *pass) countDepartures(rollout *Rollout, isSelected func(topology.Member) bool) (departedCount, replacedCount int) {
+	originalCount, departedOriginalCount, departedEarlyCount := 0, 0, 0
 	for name, entry := range rollout.Entries {
 		if !isSelected(entry.toMember(name)) {
 			continue
 		}
-		if p.byName[name] == nil && entry.Presence == PresenceDeparted && !entry.isFailure() {
+		hasDeparted := p.byName[name] == nil && entry.Presence == PresenceDeparted && !entry.isFailure()
+		if hasDeparted {
 			departedCount++
 		}
-		if !p.fleet.IsCordoned(name) && entry.isReplacement() {
+		switch {
+		case !entry.isReplacement() && hasDeparted:
+			departedOriginalCount++
+		case p.fleet.IsCordoned(name):
+		case !entry.isReplacement():
+			originalCount++
+		case hasDeparted && !entry.IsLate:
+			departedEarlyCount++
+		default:
 			replacedCount++
 		}
+	}
+	if departedOriginalCount > 0 || originalCount == 0 {
+		replacedCount += departedEarlyCount
 	}
 	return departedCount, min(replacedCount, departedCount)
 }
