@@ -18,6 +18,7 @@ func (m *Machine) AdoptDrain(isRecent bool) {
 	if isRecent {
 		m.IsDrained = true
 	} else {
+		m.HasFailedUndrain = true // The channel may be removed before its grant.
 		m.RequestReload()
 	}
 }
@@ -37,7 +38,6 @@ func (v *View) resolveOrphanedDrain() {
 	switch {
 	case !v.HasOrphanedDrain() || !v.inputs.IsCaughtUp:
 	case v.CanAdoptDrain():
-		v.HasFailedUndrain = false
 		v.AdoptDrain(false)
 	case !v.inputs.HasDrainAdopter && v.inputs.Fleet.IsCordoned(v.config.Self.Name):
 		v.HasFailedUndrain = false

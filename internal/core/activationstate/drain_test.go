@@ -186,3 +186,15 @@ func TestHealthCheckEndsNoDrain(t *testing.T) {
 	require.Equal(t, []string{"switch v2", "load v2"}, s.runActions())
 	require.True(t, s.HasOrphanedDrain())
 }
+
+func TestAdoptedDrainIsRememberedUntilItsHookSucceeds(t *testing.T) {
+	s := newTestServer(Config{HasPreActivationHook: true})
+	s.AdoptDrain(false)
+	require.True(t, s.HasFailedUndrain)
+	require.False(t, s.HasOrphanedDrain())
+	removed := s.Machine
+	removed.isChannelRemoved = true
+	require.True(t, removed.HasOrphanedDrain())
+	require.Equal(t, []string{"drain v1", "load v1"}, s.runActions())
+	require.False(t, s.HasFailedUndrain)
+}

@@ -139,7 +139,7 @@ type State struct {
 	HasExitedCleanly bool `json:"has_exited_cleanly,omitzero"`
 	// IsDrained is set from the start of a pre-activation hook until the end of the next activation hook.
 	IsDrained bool `json:"is_drained,omitzero"`
-	// HasFailedUndrain is set from a failed hook or delegation that has cleared IsDrained, until a hook of any channel succeeds or a channel adopts the drain.
+	// HasFailedUndrain is set from a failed hook or delegation that has cleared IsDrained, until a hook of any channel succeeds. It moves to a channel that adopts the drain.
 	HasFailedUndrain bool `json:"has_failed_undrain,omitzero"`
 	// HasHookCrashed is set from a crash during the hook of Current until the next switch or the end of a hook.
 	HasHookCrashed bool `json:"has_hook_crashed,omitzero"`
