@@ -20,9 +20,11 @@ import (
 // and then finds the first copy marked or deleted. So evictions leave one copy in any order, without a pin.
 
 const (
-	// MaxVerifierCount limits the nodes that are asked in turn to reread a release, each at minVerifiedBytesPerSecond or faster.
+	// MaxVerifierCount limits the nodes that are asked in turn to reread a release. The first timeout of each allows for minVerifiedBytesPerSecond.
 	MaxVerifierCount          = 3
 	minVerifiedBytesPerSecond = 100e6
+	// maxTimeoutCount limits how often the timeout for one node's rereads is multiplied by 4.
+	maxTimeoutCount = 5
 	// Two nodes that have found each other's copy marked repeat the question after a random delay of up to maxMarkDelay.
 	maxMarkDelay        = 200 * time.Millisecond
 	maxMarkAttemptCount = 5
@@ -37,6 +39,8 @@ type evictionTable struct {
 	markCounts map[manifest.Digest]int
 	// blockingTimes has, by manifest digest, the time of the last request with is_blocked.
 	blockingTimes map[manifest.Digest]time.Time
+	// timeoutCounts has, by address, the number of rereads that have timed out.
+	timeoutCounts map[string]int
 }
 
 func (t *evictionTable) addMarks(manifestDigest manifest.Digest, count int) {
@@ -103,12 +107,35 @@ func (s *Set) markAndConfirm(ctx context.Context, address string, release *Holdi
 	return nil
 }
 
+// runReread calls reread with a timeout, so that a node whose reads hang yields to the next one.
+// Each timeout lengthens the later ones for address, so that a slow disk succeeds in the end.
+func (t *evictionTable) runReread(ctx context.Context, address string, release *Holding, reread func(context.Context) error) error {
+	timeout := surveyTimeout + time.Duration(release.SizeBytes/minVerifiedBytesPerSecond)*time.Second
+	t.mutex.Lock()
+	timeoutCount := t.timeoutCounts[address]
+	t.mutex.Unlock()
+	deadline := time.Now().Add(timeout << (2 * timeoutCount))
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := reread(ctx)
+	if err != nil && !time.Now().Before(deadline) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.timeoutCounts == nil {
+			t.timeoutCounts = map[string]int{}
+		}
+		t.timeoutCounts[address] = min(timeoutCount+1, maxTimeoutCount)
+	}
+	return err
+}
+
 // ConfirmCopy has the node at address reread release, and returns nil unless that copy is intact and isKept holds for it.
 // The caller may then delete the local copy, and calls endEviction once it has, or will not.
 func (s *Set) ConfirmCopy(ctx context.Context, address string, release *Holding, isKept func(Holding) bool) (endEviction func()) {
-	rereadCtx, cancel := context.WithTimeout(ctx, computeRereadTimeout(release))
-	defer cancel()
-	if requestVerifiedLease(rereadCtx, s.config.Dialer, address, release.ManifestDigest) != nil {
+	err := s.evictions.runReread(ctx, address, release, func(ctx context.Context) error {
+		return requestVerifiedLease(ctx, s.config.Dialer, address, release.ManifestDigest)
+	})
+	if err != nil {
 		return nil
 	}
 	return s.markAndConfirm(ctx, address, release, isKept)
@@ -117,21 +144,18 @@ func (s *Set) ConfirmCopy(ctx context.Context, address string, release *Holding,
 // confirmOriginCopy is ConfirmCopy without a lease, which would keep release beyond the origin's --retain-releases.
 // An origin skips the pieces that it has read since the request, so concurrent requests share their reads.
 func (s *Set) confirmOriginCopy(ctx context.Context, address string, release *Holding) (endEviction func()) {
-	rereadCtx, cancel := context.WithTimeout(ctx, computeRereadTimeout(release))
-	defer cancel()
 	var isIntact bool
-	err := callWithProbes(rereadCtx, func(ctx context.Context) (err error) {
+	sendRequest := func(ctx context.Context) (err error) {
 		isIntact, err = RequestReread(ctx, s.config.Dialer, address, "", Reread{ManifestDigest: release.ManifestDigest})
 		return err
-	}, func(ctx context.Context) error { return probeNode(ctx, s.config.Dialer, address) })
+	}
+	err := s.evictions.runReread(ctx, address, release, func(ctx context.Context) error {
+		return callWithProbes(ctx, sendRequest, func(ctx context.Context) error { return probeNode(ctx, s.config.Dialer, address) })
+	})
 	if err != nil || !isIntact {
 		return nil
 	}
 	return s.markAndConfirm(ctx, address, release, func(Holding) bool { return true })
-}
-
-func computeRereadTimeout(release *Holding) time.Duration {
-	return surveyTimeout + time.Duration(release.SizeBytes/minVerifiedBytesPerSecond)*time.Second
 }
 
 // ConfirmEviction implements storage.EvictionCheck.

@@ -16,16 +16,17 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
 )
 
 // testHolder is a node that retains v1 and v2, and answers the requests of RegisterHoldings.
 type testHolder struct {
 	*Set
 
-	member               topology.Member
-	isDeleted, isDamaged atomic.Bool // of v1
-	hasUnusableDisk      atomic.Bool
-	stop                 func()
+	member                  topology.Member
+	isDeleted, isDamaged    atomic.Bool // of v1
+	hasUnusableDisk, isSlow atomic.Bool
+	stop                    func()
 }
 
 // startHolders returns nodes that know each other. The first originCount are origins.
@@ -39,8 +40,10 @@ func startHolders(t *testing.T, originCount, serverCount int) (holders []*testHo
 		h := &testHolder{member: topology.Member{Address: listener.Addr().String(), IsOrigin: index < originCount}}
 		h.Set = NewSet(Config{
 			Dialer: transport.NewDialer(credentials, transport.Options{}), RetainedReleaseCount: 2, HasUnusableDisk: h.hasUnusableDisk.Load,
-			ListPeers:    func() []topology.Member { return slices.Delete(slices.Clone(members), index, index+1) },
-			VerifyStored: func(context.Context, manifest.Digest) bool { return !h.isDeleted.Load() && !h.isDamaged.Load() },
+			ListPeers: func() []topology.Member { return slices.Delete(slices.Clone(members), index, index+1) },
+			VerifyStored: func(ctx context.Context, _ manifest.Digest) bool {
+				return (!h.isSlow.Load() || wakeup.Sleep(ctx, surveyTimeout+2*time.Second)) && !h.isDeleted.Load() && !h.isDamaged.Load()
+			},
 		})
 		f := newDecisionFixture("a")
 		f.rollOutReleases("a", "v1", "v2")
@@ -161,5 +164,18 @@ func TestOnlyARefillOrARollbackNeedsAReleaseThatTheSwitchExpires(t *testing.T) {
 		plan.channels = leases.addLeasedReleases(channels, startTime)
 		isNeeded := slices.ContainsFunc(plan.ListRetained(), func(holding Holding) bool { return holding.Name == "v1" && holding.isNeeded })
 		require.Equal(t, !isConfirmation, isNeeded)
+	}
+}
+
+func TestSlowDiskConfirmsItsCopyAtALaterAttempt(t *testing.T) {
+	t.Parallel()
+	for name, originCount := range map[string]int{"origin": 1, "server": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			holders := startHolders(t, originCount, 2-originCount)
+			holders[0].isSlow.Store(true)
+			require.Error(t, holders[1].evictRelease(t.Context()))
+			require.NoError(t, holders[1].evictRelease(t.Context()))
+		})
 	}
 }
