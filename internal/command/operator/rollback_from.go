@@ -16,7 +16,7 @@ func (o *Operator) RollBackFrom(ctx context.Context, fromName, targetName string
 	isLapsed := o.newLapseCheck(ctx)
 	rollout, err = o.rollBackIfNeeded(ctx, targetName, skipsRehash, func(current *channelEdit) (isNeeded bool, err error) {
 		getSnapshot := sync.OnceValue(func() *fleetstatus.Snapshot {
-			snapshot, _ := o.fetchOptionalSnapshot(ctx) // Without it, the record decides.
+			snapshot, _ := o.trackers.GetSufficientSnapshot(ctx, (*fleetstatus.Snapshot).HasLeader) // Without it, the record decides.
 			return snapshot
 		})
 		isChanged, err = (&channelEdit{Channel: current.Channel, next: current.next, isLapsed: isLapsed, getSnapshot: getSnapshot}).checkNewestRelease(fromName, targetName)
@@ -53,7 +53,7 @@ func (c *channelEdit) checkNewestRelease(fromName, targetName string) (isNeeded 
 // hasRemainingCanary reports whether a server runs the release of canary, or is its canary and none of a later release.
 func (c *channelEdit) hasRemainingCanary(canary record.EarlierCanary) bool {
 	snapshot := c.getSnapshot()
-	if snapshot == nil {
+	if snapshot == nil || !snapshot.HasLeader() { // A partitioned tracker lacks the servers that have joined since.
 		return slices.ContainsFunc(canary.Selectors, func(selector record.Selector) bool { return !slices.Contains(c.Canaries, selector) })
 	}
 	return slices.ContainsFunc(snapshot.ListServers(c.next.ActionChannel), func(server *fleetstatus.NodeStatus) bool {

@@ -26,6 +26,8 @@ func TestRollbackFromAReleaseWithdrawsNoLaterOne(t *testing.T) {
 		snapshot.Nodes[0].Report.Channels[0].ActiveRelease = running.Name
 		return snapshot
 	}
+	partitioned := newSnapshot("other", v1)
+	partitioned.Group.Problem = "no majority"
 	for name, test := range map[string]struct {
 		current       record.Channel
 		snapshot      *fleetstatus.Snapshot
@@ -46,6 +48,7 @@ func TestRollbackFromAReleaseWithdrawsNoLaterOne(t *testing.T) {
 		"canary selected again":     {current: stageAgain(byName), isNeeded: true},
 		"canary has switched":       {current: stageAgain(byShare), snapshot: newSnapshot("canary", v2), isNeeded: true},
 		"canary has left":           {current: stageAgain(nil), snapshot: newSnapshot("other", v1), isNeeded: true},
+		"tracker is partitioned":    {current: stageAgain(nil), snapshot: partitioned, expectedError: ErrSuperseded},
 		"older canary":              {current: record.Channel{Active: v1, Staged: v2, EarlierCanaries: []record.EarlierCanary{{Release: record.Release{Name: "failed"}}}}, isNeeded: true},
 		"staged after a failure":    {current: record.Channel{Active: &record.Release{Name: "failed"}, Staged: v2}, isNeeded: true},
 		"fix staged":                {current: record.Channel{Active: v2, Staged: v3}, expectedError: ErrSuperseded},

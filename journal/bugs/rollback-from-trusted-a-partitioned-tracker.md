@@ -1,0 +1,11 @@
+# `rollback --from` trusted a partitioned tracker
+
+**Found by.** A model, as an independent tester.
+
+**How it showed.** One tracker was cut off while a server joined and became the canary of v3. `rollback v1 --from v2` then withdrew v3.
+
+**Cause.** The command read only the first tracker that answered, and took a server that it lacked for one that had left.
+
+**Fix.** It merges the snapshots of the trackers, and waits for one that can commit. Without such a tracker, the record alone decides.
+
+**Test.** The case "tracker is partitioned" of `TestRollbackFromAReleaseWithdrawsNoLaterOne`.
