@@ -108,3 +108,18 @@ func TestNewerCopyEndsTheHaltOfAnOutdatedOne(t *testing.T) {
 	require.False(t, w.findRollout("v2").HasHalt())
 	require.Empty(t, w.listFailedNames("v2"))
 }
+
+func TestToleratedFailureThatIsHeardFirstFailsNoPlan(t *testing.T) {
+	for _, limits := range []record.Plan{{MaxFailureCount: 2}, {MaxFailurePercent: 30}} {
+		w, plan := newWorld(t, 1, nil, 5, 2), newRackPlan()
+		plan.MaxFailureCount, plan.MaxFailurePercent, w.defects["v2"] = limits.MaxFailureCount, limits.MaxFailurePercent, defect{kind: defectFailsHook, serverName: "r0-0"}
+		w.deployUntilBaking(plan)
+		hideFromTrackers(w.servers[1:]...)
+		w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+		w.runFor(20 * time.Second)
+		for _, each := range w.servers[1:] {
+			each.startProcess()
+		}
+		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), "%+v", limits)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 // runShortLivedServers starts 12 ephemeral servers in rack r1, one every 15 s, and stops each after lifetime.
@@ -184,4 +185,19 @@ func TestToleratedFailureDuringAHaltDoesNotProlongIt(t *testing.T) {
 	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
 	w.requireCommit(record.ActionRetryHook, retryHooks)
 	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestShortLivedServersWithOneNameProlongNoBake(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 1)
+	w.makeEphemeral(defaultExpireAfter)
+	w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second})
+	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+	w.servers[1].stopProcess()
+	added := w.addServer("r1", 1, nil)
+	added.isEphemeral = true
+	for range 20 {
+		w.runFor(15 * time.Second)
+		added.restartCleanly(time.Second, true)
+	}
+	knownissue.ExpectFailure(t, "replacements that reuse one name count as one, and prolong the bake", w.findRollout("v2").Result == rollout.ResultNone)
 }

@@ -100,7 +100,8 @@ func (p *pass) updateHalts() {
 		if len(failures) > 0 {
 			p.applyHalt(rollout, HaltSuspended, failures)
 		}
-		if failures = slices.DeleteFunc(failures, func(failure Failure) bool { return !p.isFinal(rollout, failure) }); len(failures) > 0 && !p.awaitsLostProgress(rollout, failures) {
+		if failures = slices.DeleteFunc(failures, func(failure Failure) bool { return !p.isFinal(rollout, failure) }); len(failures) > 0 &&
+			!p.awaitsLostProgress(rollout, failures) && !p.awaitsUnlistedServers(rollout, failures) {
 			p.applyHalt(rollout, HaltFailed, failures)
 		}
 	}

@@ -62,3 +62,10 @@ func (p *pass) awaitsEarlierServer(rollout *Rollout) bool {
 	return rollout.LacksHistory && p.input.ListeningTime < LossTimeout && len(rollout.Entries) > 0 &&
 		!slices.ContainsFunc(p.servers, func(server *Server) bool { return server.IsReachable && !rollout.Entries[server.Name].HasJoined })
 }
+
+// awaitsUnlistedServers reports whether emptied trackers may yet learn of the servers among which the plan of rollout tolerates failures.
+func (p *pass) awaitsUnlistedServers(rollout *Rollout, failures []Failure) bool {
+	plan := findPlan(p.channel, rollout.Position)
+	return plan != nil && rollout.LacksHistory && rollout.Result == ResultNone && rollout.HaltingCount == 0 && p.input.ListeningTime < LossTimeout &&
+		(len(failures) <= rollout.ToleratedCount || plan.MaxFailurePercent > 0)
+}
