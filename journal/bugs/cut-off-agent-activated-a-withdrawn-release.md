@@ -12,7 +12,7 @@
 
 **Failed.** Requiring that quorum always: `faults/site-link-cut` did not finish within 70 s instead of 23 s. Peers now also collect the origins' answers for those that cannot reach them.
 
-**Cost.** Servers that are cut off from the trackers and an origin keep their release until the link returns, even if they are most of the fleet. So do they if those hosts lose power, which looks the same.
+**Cost.** Servers that are cut off from the trackers and an origin keep their release until the link returns, even if they are most of the fleet. So do they if those hosts lose power, which looks the same. That breaks P6 until a tracker returns, unless every server answers, and has the expected failure `TestServersFinishAfterAPowerLossOfTheTrackerAndTheOrigin`. Its inputs are those of the first case of `TestMajorityBehindAPartitionIsIsolated`, so only one can pass, and the order of releases wins.
 With 48 servers and 50 MB, the first fix made `faults/trackers-down` take 1.146 floors instead of 1.144, and `faults/site-link-cut` 1.140 instead of 1.139 (one run each, on a shared machine).
 
 **Still open.** An agent that has yet to notice the loss of its stream, since any answer is older than the switch that follows it (`TestServerThatHasYetToNoticeAPartitionIsIsolated`). And a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.

@@ -7,8 +7,9 @@ Another restarted server takes its answer for proof that this has not happened.
 
 **Cause.** Agents took every peer that had caught up for continuous. Trackers require that a working group has confirmed it.
 
-**Fix.** Agents require that too.
+**Fix.** Agents require that too. The first version still exempted the agent itself: a later tester saw such a server lose the origin, and activate a withdrawn release.
+The origin's last answer counts for a minute, so that tester's case, which switches after 49 s, still fails as [a server that has yet to notice the partition](cut-off-agent-activated-a-withdrawn-release.md). With a download of twice that time, it failed before the fix and passes now.
 
 **Cost.** If every server has restarted since the trackers were lost, a further restart waits for the origins or a tracker.
 
-**Test.** `TestOnlyAPeerThatCannotCountAsExitedReplacesTheOrigin`.
+**Tests.** `TestOnlyAPeerThatCannotCountAsExitedReplacesTheOrigin`, `TestOnlyAServerThatCannotCountAsExitedNeedsNoOrigin`.

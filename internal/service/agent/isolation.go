@@ -67,7 +67,7 @@ func (d *isolationDetector) buildPoll(maxAge time.Duration) witness.Poll {
 	poll := g.buildPoll()
 	for index := range poll.Nodes {
 		if node := &poll.Nodes[index]; node.Name == g.peers.selfName {
-			node.HasLostRecords, node.IsContinuous = false, true
+			node.HasLostRecords, node.IsContinuous = false, wakeup.IsClosed(g.session.WatchGroupConfirmed()) && !g.session.WasSuspended()
 		} else {
 			node.HasAnswered = !g.merged.findAnswer(node.Name).answeredAt.Before(since)
 		}

@@ -79,6 +79,27 @@ func TestMajorityBehindAPartitionIsIsolated(t *testing.T) {
 	}
 }
 
+func TestServersFinishAfterAPowerLossOfTheTrackerAndTheOrigin(t *testing.T) {
+	knownissue.ExpectFailure(t, "four of five racks activate nothing, since the power loss of the first looks like a partition", isIsolatedInChain(t, 2, false, true))
+}
+
+func TestOnlyAServerThatCannotCountAsExitedNeedsNoOrigin(t *testing.T) {
+	for _, self := range []struct{ wasSuspended, isGroupConfirmed, isIsolated bool }{{false, true, false}, {true, true, true}, {false, false, true}} {
+		session := fakeSession{wasSuspended: self.wasSuspended, groupConfirmed: make(chan struct{})}
+		if self.isGroupConfirmed {
+			close(session.groupConfirmed)
+		}
+		network := newTestNetwork(t, 1, 1, session)
+		node := network.nodes["r0:0"]
+		origin := topology.Member{Name: "origin", Address: "origin", IsOrigin: true}
+		node.peers.setFleet(topology.NewFleet(append(slices.Clone(node.peers.getFleet().ListMembers()), origin), nil))
+		network.giveRecord("r0:0", 1)
+		close(node.recordConfirmed)
+		detector := newIsolationDetector(node, func() bool { return true })
+		require.Equal(t, self.isIsolated, detector.checkIsolation(false, true), "%+v", self)
+	}
+}
+
 func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, detectors := newTestNetwork(t, 5, 1, fakeSession{}), map[string]*isolationDetector{}

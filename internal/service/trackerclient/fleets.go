@@ -62,12 +62,12 @@ func (c *Client) CheckSingleHistory(ctx context.Context, first *Head) error {
 	}
 	calls.Wait()
 	c.hasAwaitedOutsiders.Store(true)
-	var silentOutsiders []string
+	var silentAddresses []string
 	var err error
 	for index, address := range c.addresses {
 		switch other := heads[index]; {
-		case isSilent[index] && isOutsider(address):
-			silentOutsiders = append(silentOutsiders, address)
+		case isSilent[index]:
+			silentAddresses = append(silentAddresses, address)
 		case other == nil:
 		case other.Newest == nil && other.ReachableServerCount > 0 && isOutsider(address) && state.Action != record.ActionFormGroup:
 			return fmt.Errorf("the trackers belong to two fleets: %s has servers that have no record of the group %q; list only those of one", address, state.Trackers.Addresses)
@@ -80,15 +80,14 @@ func (c *Client) CheckSingleHistory(ctx context.Context, first *Head) error {
 	if err != nil {
 		return err
 	}
-	members := slices.DeleteFunc(heads, func(head *Head) bool { return head == nil || !head.HasGroup() })
-	return c.checkSilentOutsiders(ctx, state.Trackers, len(members), silentOutsiders)
+	return c.checkSilentOutsiders(ctx, state.Trackers, silentAddresses)
 }
 
-// checkSilentOutsiders returns an error if one of addresses, which are not in group and have not answered within outsiderTimeout,
-// may be a tracker of another fleet. It accepts a former member, and any address unless answeredMemberCount
-// accounts for the whole group, since it may be another name of a member that is down.
-func (c *Client) checkSilentOutsiders(ctx context.Context, group record.TrackerGroup, answeredMemberCount int, addresses []string) error {
-	if len(addresses) > 0 && answeredMemberCount >= len(group.Addresses) && !c.areOutsidersChecked.Load() {
+// checkSilentOutsiders returns an error if one of silentAddresses, which have not answered within outsiderTimeout, may be a tracker of another fleet.
+// It accepts a member and a former one. Unless every member answers, it accepts any address, which may be another name of one that is down.
+func (c *Client) checkSilentOutsiders(ctx context.Context, group record.TrackerGroup, silentAddresses []string) error {
+	addresses := slices.DeleteFunc(slices.Clone(silentAddresses), group.HasMember)
+	if len(addresses) > 0 && !c.areOutsidersChecked.Load() && c.reachesEveryMember(ctx, group, silentAddresses) {
 		records, err := c.ListRecords(ctx)
 		if err != nil {
 			return err
@@ -102,6 +101,21 @@ func (c *Client) checkSilentOutsiders(ctx context.Context, group record.TrackerG
 	}
 	c.areOutsidersChecked.Store(true)
 	return nil
+}
+
+// reachesEveryMember reports whether the client's addresses, other than silentAddresses, lead to as many processes as group has members, each of which reaches them all.
+func (c *Client) reachesEveryMember(ctx context.Context, group record.TrackerGroup, silentAddresses []string) bool {
+	addresses := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return slices.Contains(silentAddresses, address) })
+	processIDs := map[uint64]bool{}
+	for _, tracker := range callEach(addresses, func(address string) *DiscoveredTracker {
+		tracker, _ := c.requestDiscovery(ctx, address)
+		return tracker
+	}) {
+		if tracker != nil && len(tracker.ReachedMembers) >= len(group.Addresses) {
+			processIDs[tracker.processID] = true
+		}
+	}
+	return len(processIDs) >= len(group.Addresses)
 }
 
 // HasUnlistedMember reports whether the first of listed reaches a member of the group of head that is not one of listed.

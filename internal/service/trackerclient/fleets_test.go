@@ -71,6 +71,18 @@ func TestReadFailsBesideASilentTrackerOutsideTheGroup(t *testing.T) {
 	require.ErrorContains(t, err, expected)
 }
 
+func TestMemberWithTwoListedNamesHidesNoAbsentMember(t *testing.T) {
+	t.Parallel()
+	absent := e2e.ReserveAddress(t)
+	client, _ := newClientWithSilentOutsider(t, func(member, _ string) [][]string { return [][]string{{member, absent}} })
+	_, port, err := net.SplitHostPort(client.addresses[0])
+	require.NoError(t, err)
+	client.addresses = append(client.addresses, net.JoinHostPort("localhost", port))
+	head, err := client.GetHead(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, client.CheckSingleHistory(t.Context(), head))
+}
+
 func TestSilentFormerMemberBlocksNoCommand(t *testing.T) {
 	t.Parallel()
 	client, _ := newClientWithSilentOutsider(t, func(member, silent string) [][]string { return [][]string{{member, silent}, {member}} })

@@ -60,15 +60,12 @@ func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*f
 	if err != nil || len(merged.State.Trackers.Addresses) == 0 {
 		return merged, err
 	}
-	for _, address := range c.addresses {
-		if isSilent, _ := isSilentByAddress.Load(address); isSilent == true && !merged.State.Trackers.HasMember(address) {
-			merged.SilentOutsiders = append(merged.SilentOutsiders, address)
-		}
-	}
-	members := slices.DeleteFunc(snapshots, func(snapshot fleetstatus.AgedSnapshot) bool {
-		return len(snapshot.State.Trackers.Addresses) == 0
+	silentAddresses := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool {
+		isSilent, _ := isSilentByAddress.Load(address)
+		return isSilent != true
 	})
-	if err := c.checkSilentOutsiders(ctx, merged.State.Trackers, len(members), merged.SilentOutsiders); err != nil {
+	merged.SilentOutsiders = slices.DeleteFunc(slices.Clone(silentAddresses), merged.State.Trackers.HasMember)
+	if err := c.checkSilentOutsiders(ctx, merged.State.Trackers, silentAddresses); err != nil {
 		return nil, err
 	}
 	return merged, nil
