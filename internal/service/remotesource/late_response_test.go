@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -23,6 +24,17 @@ func TestDocumentAfterDocumentTimeoutIsFetched(t *testing.T) {
 			}
 			return nil
 		}))
+	})
+}
+
+func TestSilentDocumentFailsAtStallTimeoutWithoutADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		require.Error(t, new(retrier).fetchDocument(t.Context(), func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}))
+		require.WithinDuration(t, startTime.Add(chunking.StallTimeout), time.Now(), 2*time.Second)
 	})
 }
 

@@ -202,14 +202,19 @@ func formatRange(offset int64, size int) string {
 }
 
 // fetchDocument repeats fetch during an outage, and limits the first attempt to documentTimeout.
+// Unless ctx has a deadline, the stalled attempts share chunking.StallTimeout.
 func (r *retrier) fetchDocument(ctx context.Context, fetch func(context.Context) error) error {
-	timeout := documentTimeout
+	timeout, remainingTime := documentTimeout, chunking.StallTimeout
+	_, hasDeadline := ctx.Deadline()
 	return r.callDuringOutage(ctx, func() error {
 		attemptCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no complete response within %s", timeout))
 		defer cancel()
 		err := fetch(attemptCtx)
 		if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
-			timeout = min(2*timeout, maxHeaderTimeout)
+			remainingTime -= timeout
+			if timeout = min(2*timeout, maxHeaderTimeout); !hasDeadline {
+				timeout = min(timeout, max(remainingTime, documentTimeout))
+			}
 			return &temporaryError{cause: err, isStall: true}
 		}
 		return err
