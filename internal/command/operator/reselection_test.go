@@ -15,7 +15,7 @@ import (
 )
 
 // buildRollouts returns the state after one good rollout for each of steps, which is a release name, with "<" before it for a rollback.
-// The rollout of steps[index] has the sequence number index+1.
+// "?" only stages the release, and "+" stages and activates it. The rollout of steps[index] has the sequence number index+1.
 func buildRollouts(steps []string) record.State {
 	state := record.State{ActionChannel: record.DefaultChannel, Channels: map[string]record.Channel{}, CordonedNames: []string{"cordoned"}}
 	for _, step := range steps {
@@ -23,7 +23,16 @@ func buildRollouts(steps []string) record.State {
 		state.Position.Sequence++
 		name, isRollback := strings.CutPrefix(step, "<")
 		replaced := channel.Active
-		if channel.replaceActive(record.Release{Name: name, IsRollback: isRollback}); replaced != nil {
+		switch step[0] {
+		case '?':
+			channel.stageRelease(record.Release{Name: step[1:]})
+		case '+':
+			channel.stageRelease(record.Release{Name: step[1:]})
+			channel.promoteStaged()
+		default:
+			channel.replaceActive(record.Release{Name: name, IsRollback: isRollback})
+		}
+		if replaced != nil && replaced != channel.Active {
 			channel.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: true})
 			channel.UpdateReselections(previous, record.DefaultChannel)
 		}
@@ -34,23 +43,26 @@ func buildRollouts(steps []string) record.State {
 
 // selectCordonedRelease returns the release that a cordoned server runs if it has missed every step after steps[runningIndex].
 func selectCordonedRelease(steps []string, runningIndex int) string {
-	report := controller.Report{RunningName: strings.TrimPrefix(steps[runningIndex], "<"), RunningPosition: record.Position{Sequence: uint64(runningIndex + 1)}}
+	report := controller.Report{RunningName: strings.TrimLeft(steps[runningIndex], "<?+"), RunningPosition: record.Position{Sequence: uint64(runningIndex + 1)}}
 	selected := controller.SelectRelease(buildRollouts(steps), record.DefaultChannel, topology.Member{Name: "cordoned"}, report, controller.Assignment{})
 	return cmp.Or(selected, &record.Release{Name: report.RunningName}).Name
 }
 
 func TestMissedRollbackOutlastsAnyNumberOfLaterReleases(t *testing.T) {
 	for history, expected := range map[string]string{
-		"v1 v2 <v1":               "v1",
-		"v1 v2 <v1 v3 v4 v3":      "v1",
-		"v1 v2 <v1 v3 v4 <v3":     "v1",
-		"v1 v2 <v1 v2":            "v2",
-		"v1 v2 <v1 v3 v2":         "v2",
-		"v1 v2 <v1 <v2":           "v2",
-		"v1 v2 <v1 v2 <v1":        "v1",
-		"v1 v2 <v1 v2 v3 v4 <v3":  "v2",
-		"v1 v2 v3 <v2 v4 v5 <v4":  "v2",
-		"v1 v2 v3 <v2 v4 <v1 <v4": "v1",
+		"v1 v2 <v1":      "v1",
+		"v1 ?v2 <v1 +v2": "v2",
+		"v1 ?v2 <v1 +v3": "v1",
+		"v1 v2 <v1 <v1 <v1 <v1 <v1 <v1 <v1 <v1 <v1 +v2": "v2",
+		"v1 v2 <v1 v3 v4 v3":                            "v1",
+		"v1 v2 <v1 v3 v4 <v3":                           "v1",
+		"v1 v2 <v1 v2":                                  "v2",
+		"v1 v2 <v1 v3 v2":                               "v2",
+		"v1 v2 <v1 <v2":                                 "v2",
+		"v1 v2 <v1 v2 <v1":                              "v1",
+		"v1 v2 <v1 v2 v3 v4 <v3":                        "v2",
+		"v1 v2 v3 <v2 v4 v5 <v4":                        "v2",
+		"v1 v2 v3 <v2 v4 <v1 <v4":                       "v1",
 	} {
 		steps := strings.Fields(history)
 		for laterCount := range 3 * record.MaxPastRolloutCount {

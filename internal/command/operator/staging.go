@@ -20,7 +20,7 @@ func (c *channelEdit) stageRelease(release record.Release) {
 	if c.Staged != nil {
 		c.AddEarlierCanaries(record.EarlierCanary{Release: *c.Staged, Selectors: c.resolveCanaries()})
 	}
-	release.Position = c.next.Position
+	release.Position, release.IsStagedAgain = c.next.Position, c.isNameUsed(release.Name)
 	c.next.Action, c.Staged, c.Canaries = record.ActionStage, new(release), nil
 	release.IsOnlyStaged = true
 	c.addRecent(release)

@@ -26,6 +26,8 @@ type Release struct {
 	IsRollback bool
 	// IsOnlyStaged is set in Channel.Recent if this commit staged the release, and no command activated it.
 	IsOnlyStaged bool
+	// IsStagedAgain is set if Name had been committed before the command that staged the release.
+	IsStagedAgain bool
 	// IsDraft is set if ManifestDigest and ManifestSize name a draft, which only Publication.Upload may do.
 	IsDraft bool
 	// DraftDigest is that of the draft under which a committed release's content was
@@ -71,6 +73,7 @@ func EncodeRelease(release *Release) *recordpb.Release {
 		ContinuedPosition:    EncodePosition(release.ContinuedPosition),
 		IsRollback:           release.IsRollback,
 		IsOnlyStaged:         release.IsOnlyStaged,
+		IsStagedAgain:        release.IsStagedAgain,
 		IsSearched:           release.IsSearched,
 		IsDraft:              release.IsDraft,
 		SelectedPosition:     EncodePosition(release.SelectedPosition),
@@ -121,6 +124,7 @@ func decodeReleaseFields(message *recordpb.Release) (*Release, error) {
 		ContinuedPosition:    DecodePosition(message.GetContinuedPosition()),
 		IsRollback:           message.GetIsRollback(),
 		IsOnlyStaged:         message.GetIsOnlyStaged(),
+		IsStagedAgain:        message.GetIsStagedAgain(),
 		IsSearched:           message.GetIsSearched(),
 		IsDraft:              message.GetIsDraft(),
 		DraftDigest:          draftDigest,

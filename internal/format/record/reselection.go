@@ -16,7 +16,7 @@ func (c *Channel) UpdateReselections(previous State, channelName string) {
 		releases = append(releases, *rollback) // An operator that lacks the field has signed previous.
 	}
 	for index, past := range c.PastRollouts {
-		isRepeated := slices.ContainsFunc(c.PastRollouts[index+1:], func(earlier PastRollout) bool {
+		isRepeated := past.Release.IsStagedAgain || slices.ContainsFunc(c.PastRollouts[index+1:], func(earlier PastRollout) bool {
 			return !previous.IsPublishedAfter(channelName, past.Release.Name, earlier.Release.Name)
 		})
 		wasListed := slices.ContainsFunc(releases, func(release Release) bool { return release.Position == past.Release.Position })

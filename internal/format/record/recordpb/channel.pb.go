@@ -58,6 +58,8 @@ type Release struct {
 	IsSearched bool `protobuf:"varint,19,opt,name=is_searched,json=isSearched,proto3" json:"is_searched,omitempty"`
 	// The position from which a recovery has moved the release. Failed activations at that position count at the new one.
 	ContinuedPosition *Position `protobuf:"bytes,20,opt,name=continued_position,json=continuedPosition,proto3" json:"continued_position,omitempty"`
+	// The name had been committed before the command that staged the release.
+	IsStagedAgain bool `protobuf:"varint,22,opt,name=is_staged_again,json=isStagedAgain,proto3" json:"is_staged_again,omitempty"`
 	// Since version 5. Each has only variant, the manifest, draft and size fields, fingerprint and delta, from which those of the release are derived.
 	Variants []*Release `protobuf:"bytes,30,rep,name=variants,proto3" json:"variants,omitempty"`
 	// The name of the variant that the message describes. In a record, only an element of variants has it.
@@ -234,6 +236,13 @@ func (x *Release) GetContinuedPosition() *Position {
 		return x.ContinuedPosition
 	}
 	return nil
+}
+
+func (x *Release) GetIsStagedAgain() bool {
+	if x != nil {
+		return x.IsStagedAgain
+	}
+	return false
 }
 
 func (x *Release) GetVariants() []*Release {
@@ -1006,7 +1015,7 @@ var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescript
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\n" +
-	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\x86\a\n" +
+	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\xae\a\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12#\n" +
@@ -1033,7 +1042,8 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"sampleHash\x12\x1f\n" +
 	"\vis_searched\x18\x13 \x01(\bR\n" +
 	"isSearched\x12L\n" +
-	"\x12continued_position\x18\x14 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11continuedPosition\x128\n" +
+	"\x12continued_position\x18\x14 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11continuedPosition\x12&\n" +
+	"\x0fis_staged_again\x18\x16 \x01(\bR\risStagedAgain\x128\n" +
 	"\bvariants\x18\x1e \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\bvariants\x12\x18\n" +
 	"\avariant\x18\x1f \x01(\tR\avariantJ\x04\b\r\x10\x0e\"|\n" +
 	"\bSelector\x12\x12\n" +
