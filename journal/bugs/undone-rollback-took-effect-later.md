@@ -9,6 +9,7 @@
 **Fix.** The record [keeps the rollout that undid it](second-rollback-hid-the-first-from-a-cordoned-server.md), and a revert skips an undone one.
 
 **A second route.** Another model, as a tester, showed that a repetition was recognized only by the earlier entries of `PastRollouts`. A release that only canaries had run, or that later rollbacks had displaced, is not among them. Staging a known name now sets `is_staged_again`.
+The same tester showed that one failed server kept a good rollback, or its reversal, out of the record. Only a failed rollout that is not good is omitted now.
 
 **Cost.** One optional field of a release. An operator of the fifth version drops it, which leaves the earlier comparison.
 

@@ -15,8 +15,8 @@ import (
 )
 
 // buildRollouts returns the state after one good rollout for each of steps, which is a release name, with "<" before it for a rollback.
-// "?" only stages the release, and "+" stages and activates it. The rollout of steps[index] has the sequence number index+1.
-func buildRollouts(steps []string) record.State {
+// "?" only stages the release, and "+" stages and activates it. Each rollout ends with outcome. The rollout of steps[index] has the sequence number index+1.
+func buildRollouts(steps []string, outcome string) record.State {
 	state := record.State{ActionChannel: record.DefaultChannel, Channels: map[string]record.Channel{}, CordonedNames: []string{"cordoned"}}
 	for _, step := range steps {
 		previous, channel := state.Clone(), &channelEdit{Channel: state.GetChannel(record.DefaultChannel), next: &state}
@@ -33,7 +33,7 @@ func buildRollouts(steps []string) record.State {
 			channel.replaceActive(record.Release{Name: name, IsRollback: isRollback})
 		}
 		if replaced != nil && replaced != channel.Active {
-			channel.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: true})
+			channel.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: true, Outcome: outcome})
 			channel.UpdateReselections(previous, record.DefaultChannel)
 		}
 		state.Channels[record.DefaultChannel] = channel.Channel
@@ -42,9 +42,9 @@ func buildRollouts(steps []string) record.State {
 }
 
 // selectCordonedRelease returns the release that a cordoned server runs if it has missed every step after steps[runningIndex].
-func selectCordonedRelease(steps []string, runningIndex int) string {
+func selectCordonedRelease(steps []string, runningIndex int, outcome string) string {
 	report := controller.Report{RunningName: strings.TrimLeft(steps[runningIndex], "<?+"), RunningPosition: record.Position{Sequence: uint64(runningIndex + 1)}}
-	selected := controller.SelectRelease(buildRollouts(steps), record.DefaultChannel, topology.Member{Name: "cordoned"}, report, controller.Assignment{})
+	selected := controller.SelectRelease(buildRollouts(steps, outcome), record.DefaultChannel, topology.Member{Name: "cordoned"}, report, controller.Assignment{})
 	return cmp.Or(selected, &record.Release{Name: report.RunningName}).Name
 }
 
@@ -66,7 +66,9 @@ func TestMissedRollbackOutlastsAnyNumberOfLaterReleases(t *testing.T) {
 	} {
 		steps := strings.Fields(history)
 		for laterCount := range 3 * record.MaxPastRolloutCount {
-			require.Equal(t, expected, selectCordonedRelease(steps, 1), "%s and %d releases", history, laterCount)
+			for _, outcome := range []string{"", record.OutcomeFailed} { // A good rollout can have failed servers.
+				require.Equal(t, expected, selectCordonedRelease(steps, 1, outcome), "%s and %d releases, %v", history, laterCount, outcome)
+			}
 			steps = append(steps, fmt.Sprint("later", laterCount))
 		}
 	}
@@ -89,7 +91,7 @@ func TestCordonedServerFollowsTheLastRollbackThatConcernsIt(t *testing.T) {
 				expected = number
 			}
 		}
-		require.Equal(t, fmt.Sprint("v", expected), selectCordonedRelease(steps, runningIndex), steps)
+		require.Equal(t, fmt.Sprint("v", expected), selectCordonedRelease(steps, runningIndex, ""), steps)
 	})
 }
 
@@ -102,6 +104,6 @@ func TestRepetitionsDisplaceNoRollback(t *testing.T) {
 	for _, name := range releases {
 		steps = append(steps, name, name)
 	}
-	require.Len(t, buildRollouts(steps).GetChannel(record.DefaultChannel).Reselections, record.MaxReselectionCount)
-	require.Equal(t, "v1", selectCordonedRelease(steps, 1))
+	require.Len(t, buildRollouts(steps, "").GetChannel(record.DefaultChannel).Reselections, record.MaxReselectionCount)
+	require.Equal(t, "v1", selectCordonedRelease(steps, 1, ""))
 }

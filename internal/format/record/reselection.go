@@ -20,7 +20,7 @@ func (c *Channel) UpdateReselections(previous State, channelName string) {
 			return !previous.IsPublishedAfter(channelName, past.Release.Name, earlier.Release.Name)
 		})
 		wasListed := slices.ContainsFunc(releases, func(release Release) bool { return release.Position == past.Release.Position })
-		if !wasListed && past.Outcome != OutcomeFailed && (past.Release.IsRollback || isRepeated) {
+		if !wasListed && (past.IsGood || past.Outcome != OutcomeFailed) && (past.Release.IsRollback || isRepeated) {
 			releases = append(releases, past.Release)
 		}
 	}
