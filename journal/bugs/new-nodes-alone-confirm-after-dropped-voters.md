@@ -10,4 +10,4 @@
 
 **Cost.** While they are down, commands are `unknown` until they return or are removed, as with named voters.
 
-**Test.** `TestDroppedVotersAlsoConfirmTheNextCommandOfACurrentOperator`.
+**Test.** `TestDroppedVotersAlsoConfirmTheNextCommandOfACurrentOperator`, `TestCommandNamesDroppedVotersAsItsPreviousVoters`.
