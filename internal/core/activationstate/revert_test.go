@@ -112,3 +112,19 @@ func TestFailedRevertOfARestoredServerFallsBackToItsBackup(t *testing.T) {
 		require.Contains(t, s.getReport().Reason, `release "v2"`, name)
 	}
 }
+
+func TestCanaryRevertsToNoReleaseThatAPlanWithdrawsDuringItsHook(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	fallback := s.channel.Active
+	planned := s.publishRelease("v2")
+	s.channel.Plan = &record.Plan{ReleasePosition: planned.Position, Fallback: fallback, RollsBack: true}
+	s.runActions()
+	s.confirmActivation()
+	s.stageOnSelf("v3")
+	s.runActionsUntil("load v3")
+	require.Equal(t, "v2", s.getReport().FallbackRelease)
+	s.inputs.Assignment.RollbackPosition = planned.Position.GetPlanRollbackPosition()
+	s.FinishAction(Result{FailureCause: "error"})
+	require.Equal(t, []string{"switch v1", "load v1"}, s.runActions())
+	require.Equal(t, "v3", s.getReport().FailedRelease)
+}

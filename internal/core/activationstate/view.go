@@ -53,6 +53,7 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 	v.dropObsoleteFailure(candidates)
 	v.replaceFailedFallback()
 	v.resolveSymlink(candidates)
+	v.replaceWithdrawnFallback()
 	if v.isWrongVariant(v.Fallback) {
 		v.Fallback = Release{}
 	}
@@ -193,6 +194,13 @@ func (v *View) isWithdrawn(release Release, endPosition record.Position) bool {
 		}
 	}
 	return last.Name != release.Name
+}
+
+// replaceWithdrawnFallback selects Fallback again before a revert. A plan's rollback may start after the attempt for Current, and yet precede its position.
+func (v *View) replaceWithdrawnFallback() {
+	if v.Fallback != (Release{}) && v.Attempt.Purpose != PurposeRevert && v.Failure.RevertCause == "" && v.isWithdrawn(v.Fallback, v.Current.Position) {
+		v.Fallback = cmp.Or(v.selectFallback(v.Current), v.Fallback)
+	}
 }
 
 // selectFallback returns the release to which a failed activation of target reverts, or zero.
