@@ -228,9 +228,10 @@ func (o originSurvey) needsLastCopy(local []Holding) bool {
 		return false
 	case slices.ContainsFunc(o.holdings, func(holding Holding) bool { return holding.isNeeded }):
 		return true
-	case o.hasEveryAnswer: // The origins are past any lease.
-		return len(o.holdings) > 0 && slices.ContainsFunc(local, func(holding Holding) bool { return !holding.isDisplaced })
+	case o.hasEveryAnswer && len(o.holdings) == 0:
+		return false
 	}
+	// A local lease counts even if its origin has answered, since earlier versions never set is_needed.
 	return slices.ContainsFunc(local, func(holding Holding) bool { return holding.isNeeded })
 }
 

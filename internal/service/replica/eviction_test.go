@@ -179,3 +179,11 @@ func TestSlowDiskConfirmsItsCopyAtALaterAttempt(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaseKeepsTheLastCopyForAnOriginThatSetsNoIsNeeded(t *testing.T) {
+	survey := originSurvey{holdings: []Holding{{}}, hasEveryAnswer: true}
+	require.True(t, survey.needsLastCopy([]Holding{{isNeeded: true}}))
+	require.False(t, survey.needsLastCopy([]Holding{{}}))
+	survey.holdings = nil
+	require.False(t, survey.needsLastCopy([]Holding{{isNeeded: true}}), "no origin retains the release")
+}

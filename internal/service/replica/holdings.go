@@ -44,8 +44,6 @@ type Holding struct {
 	isOnlyStaged bool
 	// isAtRisk and isNeeded are as in replicapb.Holding. Plan.ListRetained sets only isNeeded, as for a server.
 	isAtRisk, isNeeded bool
-	// isDisplaced is set by Plan.ListRetained if the release expires at a server's pending switch, unless a lease keeps it.
-	isDisplaced bool
 }
 
 // IsCurrentIn reports whether the node had applied the last commit of the channel in state.
@@ -246,7 +244,7 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 		hasPendingSwitch := next != nil && !slices.Contains(channel.RetainedIDs, next.GetID())
 		for rank, id := range channel.RetainedIDs {
 			isDisplaced := hasPendingSwitch && rank >= p.config.RetainedReleaseCount-1 && id != state.Active.GetID()
-			templates[key{channel.Name, id}] = Holding{IsLasting: rank < lastingCount, isDisplaced: isDisplaced, isNeeded: !isDisplaced || slices.Contains(channel.leasedIDs, id)}
+			templates[key{channel.Name, id}] = Holding{IsLasting: rank < lastingCount, isNeeded: !isDisplaced || slices.Contains(channel.leasedIDs, id)}
 		}
 	}
 	for index := range p.list {

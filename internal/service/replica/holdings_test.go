@@ -305,7 +305,7 @@ func TestPendingSwitchDisplacesTheOldestReleaseUnlessThatIsActive(t *testing.T) 
 	listDisplaced := func(retainedIDs ...manifest.Digest) (names []string) {
 		channel := Channel{Name: "a", Pending: f.state.GetChannel("a").Staged, RetainedIDs: retainedIDs}
 		for _, holding := range (&Plan{State: f.state, config: &Config{RetainedReleaseCount: 2}, channels: []Channel{channel}, list: f.list}).ListRetained() {
-			if holding.isDisplaced {
+			if !holding.isNeeded {
 				names = append(names, holding.Name)
 			}
 		}
