@@ -174,3 +174,20 @@ func TestFullServersEvictWhatTheirSwitchExpiresBesideAnOriginWithAFailedDisk(t *
 	fullAgent.Start()
 	waitForServerCounts(t, fleet, 2, 0)
 }
+
+func TestConsentToAnEvictionOutlastsARestartOfTheOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1, "--retain-releases", "3")
+	origin, fullAgent := fleet.Origins[0], fleet.Agents[0]
+	for _, node := range []*Node{origin, fullAgent} {
+		restartOnSmallDisk(t, node, 2*largeSize+largeSize/2)
+	}
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
+	fullAgent.Stop()
+	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1", "--allow-eviction")
+	origin.Stop()
+	origin.Start()
+	fullAgent.Start()
+	waitForServerCounts(t, fleet, 1, 0)
+}

@@ -54,6 +54,9 @@ func (o *Origin) isEvictedWithConsent(manifestDigest manifest.Digest) bool {
 
 // forgetDeletions ends the consents and the deletedDigests of the releases that are complete again, or no longer retained.
 func (o *Origin) forgetDeletions() {
+	if !o.plan.Load().IsCaughtUp {
+		return // An earlier plan may omit a retained release.
+	}
 	for _, digests := range []*sync.Map{&o.consentedDigests, &o.deletedDigests} {
 		for key := range digests.Range {
 			digest := key.(manifest.Digest)

@@ -101,7 +101,7 @@ func (o *Origin) Register(server *transport.Server, routes *http.ServeMux) {
 
 // Run follows the newest record until ctx ends, and returns after every goroutine has exited.
 func (o *Origin) Run(ctx context.Context) (err error) {
-	options := o.config.StoreOptions
+	options, storedConsents := o.config.StoreOptions, o.loadConsents()
 	options.ListReplicated = func() []manifest.Digest { return o.listReplicated(ctx) }
 	options.ConfirmReplicated = func(digest manifest.Digest) func() { return o.confirmReplicated(ctx, digest) }
 	options.OnDeletion = func(deletion retention.Deletion) {
@@ -123,6 +123,7 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 		maintenance.Go(func() { o.engine.Run(ctx, o.config.ScrubBytesPerSecond) })
 		maintenance.Go(func() { o.runRefills(ctx) })
 		maintenance.Go(func() { o.runLeases(ctx) })
+		maintenance.Go(func() { o.runConsentSaves(ctx, storedConsents) })
 		maintenance.Go(func() { o.waitForBacklog(ctx) })
 		o.replicas.Run(ctx, o.reconcile)
 		maintenance.Wait()
