@@ -13,3 +13,5 @@
 **Related.** [The same child after the agent is killed](hook-child-outlived-a-killed-agent.md).
 
 **Tests.** `TestCancelledHookLeavesNoProcess`, `TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment`, `TestCancelledHookSparesTheServerOfAnEarlierRun`.
+
+**Open.** A later tester, a model, set a finite hard `RLIMIT_LOCKS`. The marker then does not fit, and a child under `setsid env -i` outlives its killed agent. On paper, a marker below such a limit would collide with those of earlier runs, whose services it must spare. `TestProcessWithAFiniteLockLimitGetsItsMarker` shows the cause.

@@ -8,4 +8,6 @@
 
 **Fix.** The history gets another ID before the first check. That costs one write. A crash between the hook's exit and that write still ends the service.
 
-**Test.** `TestRestartSparesTheServiceOfAHookThatHasExited`.
+**Regression.** A later tester froze the disk during that write. It used up `--hook-timeout`, so no check ran, and a good plan rolled back. Its time no longer counts.
+
+**Tests.** `TestRestartSparesTheServiceOfAHookThatHasExited`, `TestSlowWriteAfterAHookTakesNoTimeFromItsHealthCheck`.

@@ -8,4 +8,8 @@
 
 **Fix.** It merges the snapshots of the trackers, and waits for one that can commit. Without such a tracker, the record alone decides.
 
-**Test.** The case "tracker is partitioned" of `TestRollbackFromAReleaseWithdrawsNoLaterOne`.
+**Regression.** The merged snapshot kept a removed canary that only the partitioned tracker listed, so a later tester's rollback was refused. An unreachable server that any tracker has removed no longer counts.
+
+**Cost.** A server that was removed, returned behind a partition and is down again does not count either.
+
+**Tests.** The cases "tracker is partitioned" and "canary was removed" of `TestRollbackFromAReleaseWithdrawsNoLaterOne`.

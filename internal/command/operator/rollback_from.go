@@ -57,6 +57,9 @@ func (c *channelEdit) hasRemainingCanary(canary record.EarlierCanary) bool {
 		return slices.ContainsFunc(canary.Selectors, func(selector record.Selector) bool { return !slices.Contains(c.Canaries, selector) })
 	}
 	return slices.ContainsFunc(snapshot.ListServers(c.next.ActionChannel), func(server *fleetstatus.NodeStatus) bool {
+		if !server.IsReachable && slices.Contains(snapshot.RemovedNames, server.Name) { // A partitioned tracker still lists it.
+			return false
+		}
 		report, earlier := server.Report.FindChannel(c.next.ActionChannel), c.FindEarlierCanary(server.Member)
 		return report != nil && report.ActiveRelease == canary.Release.Name ||
 			earlier != nil && earlier.Position == canary.Release.Position && c.SelectRelease(server.Member) != c.Staged

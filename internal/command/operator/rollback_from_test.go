@@ -28,6 +28,8 @@ func TestRollbackFromAReleaseWithdrawsNoLaterOne(t *testing.T) {
 	}
 	partitioned := newSnapshot("other", v1)
 	partitioned.Group.Problem = "no majority"
+	removed := newSnapshot("canary", v3) // Only a partitioned tracker still lists it.
+	removed.Nodes[0].IsReachable, removed.RemovedNames = false, []string{"canary"}
 	for name, test := range map[string]struct {
 		current       record.Channel
 		snapshot      *fleetstatus.Snapshot
@@ -48,6 +50,7 @@ func TestRollbackFromAReleaseWithdrawsNoLaterOne(t *testing.T) {
 		"canary selected again":     {current: stageAgain(byName), isNeeded: true},
 		"canary has switched":       {current: stageAgain(byShare), snapshot: newSnapshot("canary", v2), isNeeded: true},
 		"canary has left":           {current: stageAgain(nil), snapshot: newSnapshot("other", v1), isNeeded: true},
+		"canary was removed":        {current: stageAgain(nil), snapshot: removed, isNeeded: true},
 		"tracker is partitioned":    {current: stageAgain(nil), snapshot: partitioned, expectedError: ErrSuperseded},
 		"older canary":              {current: record.Channel{Active: v1, Staged: v2, EarlierCanaries: []record.EarlierCanary{{Release: record.Release{Name: "failed"}}}}, isNeeded: true},
 		"staged after a failure":    {current: record.Channel{Active: &record.Release{Name: "failed"}, Staged: v2}, isNeeded: true},

@@ -58,14 +58,16 @@ func (h Hook) drain(ctx context.Context, input hookInput) error {
 
 // load runs Command, and then HealthCheck until it passes.
 func (h Hook) load(ctx context.Context, input hookInput) error {
-	ctx, cancel := context.WithTimeout(ctx, h.Timeout)
-	defer cancel()
+	startedAt := time.Now()
 	if err := runCommand(ctx, "activation-hook", h.Command, h.Timeout, input); err != nil {
 		return err
 	}
+	remainingTime := h.Timeout - time.Since(startedAt) // A slow disk in onExit is no fault of the release.
 	if input.onExit != nil && h.HealthCheck.Command != "" {
 		input.onExit(ctx)
 	}
+	ctx, cancel := context.WithTimeout(ctx, remainingTime)
+	defer cancel()
 	if err := h.HealthCheck.waitUntilHealthy(ctx, input); err != nil {
 		return fmt.Errorf("the health check has not passed within %s: %w", h.Timeout, err)
 	}

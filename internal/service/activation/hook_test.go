@@ -13,6 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/support/wakeup"
+	"rackswarm/test/knownissue"
 )
 
 // newHookInput returns an input whose release path, $2, is a new directory.
@@ -84,6 +87,18 @@ func TestSupervisorKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
 	require.Eventually(t, func() bool { return !isLocked(t, filepath.Join(directory, "lock")) }, 30*time.Second, 10*time.Millisecond)
 }
 
+func TestProcessWithAFiniteLockLimitGetsItsMarker(t *testing.T) {
+	command := exec.CommandContext(t.Context(), "sleep", "600")
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	require.NoError(t, unix.Prlimit(command.Process.Pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: 1024, Max: 1024}, nil))
+	err := hookProcesses{id: t.Name()}.markProcess(command.Process.Pid)
+	if err != nil {
+		require.ErrorIs(t, err, unix.EINVAL)
+	}
+	knownissue.ExpectFailure(t, "without a marker, a process that has left its session and environment outlives its hook", err != nil)
+}
+
 func TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment(t *testing.T) {
 	input := newHookInput(t)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -150,6 +165,12 @@ func TestWaitEndsAlthoughTheProcessOutlivesItsCancellation(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, waitForExit(ctx, command), context.Canceled)
+}
+
+func TestSlowWriteAfterAHookTakesNoTimeFromItsHealthCheck(t *testing.T) {
+	hook, input := Hook{HealthCheck: HealthCheck{Command: "true", Interval: time.Millisecond, Timeout: time.Minute}, Timeout: 5 * time.Second}, newHookInput(t)
+	input.onExit = func(ctx context.Context) { wakeup.Sleep(ctx, hook.Timeout) }
+	require.NoError(t, hook.load(t.Context(), input))
 }
 
 func TestLoadRepeatsTheHealthCheckUntilItPasses(t *testing.T) {

@@ -84,7 +84,7 @@ func (r *recorder) recordLoss(ctx context.Context) {
 		r.log.missingCheckpoint = 0
 		return []*events.Event{{
 			ID: fmt.Sprintf("gap-%d", checkpoint), Type: events.TypeGap,
-			Detail: "the trackers have lost events of rollouts up to " + time.UnixMicro(checkpoint).UTC().Format(time.RFC3339),
+			Detail: "the trackers have lost events of rollouts, or lack those of a merged fleet, up to " + time.UnixMicro(checkpoint).UTC().Format(time.RFC3339),
 		}}
 	})
 }
