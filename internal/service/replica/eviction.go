@@ -107,6 +107,21 @@ func (s *Set) markAndConfirm(ctx context.Context, address string, release *Holdi
 	return nil
 }
 
+// splitByTimeouts returns the addresses at which no reread has timed out, and the others in ascending order of timeoutCounts.
+func (t *evictionTable) splitByTimeouts(addresses []string) (timelyAddresses, slowAddresses []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, address := range addresses {
+		if t.timeoutCounts[address] == 0 {
+			timelyAddresses = append(timelyAddresses, address)
+		} else {
+			slowAddresses = append(slowAddresses, address)
+		}
+	}
+	slices.SortFunc(slowAddresses, func(a, b string) int { return t.timeoutCounts[a] - t.timeoutCounts[b] })
+	return timelyAddresses, slowAddresses
+}
+
 // runReread calls reread with a timeout, so that a node whose reads hang yields to the next one.
 // Each timeout lengthens the later ones for address, so that a slow disk succeeds in the end.
 func (t *evictionTable) runReread(ctx context.Context, address string, release *Holding, reread func(context.Context) error) error {
@@ -172,7 +187,8 @@ func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEvict
 	if !origins.needsLastCopy(retained) {
 		return func() {}, nil
 	}
-	for _, address := range origins.holderAddresses {
+	timelyAddresses, slowAddresses := s.evictions.splitByTimeouts(origins.holderAddresses)
+	for _, address := range timelyAddresses {
 		if endEviction = s.confirmOriginCopy(ctx, address, release); endEviction != nil {
 			return endEviction, nil
 		}
@@ -184,6 +200,11 @@ func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEvict
 	}
 	for _, address := range s.findServers(ctx, release, isKept) {
 		if endEviction = s.ConfirmCopy(ctx, address, release, isKept); endEviction != nil {
+			return endEviction, nil
+		}
+	}
+	for _, address := range slowAddresses {
+		if endEviction = s.confirmOriginCopy(ctx, address, release); endEviction != nil {
 			return endEviction, nil
 		}
 	}

@@ -26,6 +26,7 @@ type testHolder struct {
 	member                  topology.Member
 	isDeleted, isDamaged    atomic.Bool // of v1
 	hasUnusableDisk, isSlow atomic.Bool
+	rereadCount             atomic.Int64
 	stop                    func()
 }
 
@@ -42,6 +43,7 @@ func startHolders(t *testing.T, originCount, serverCount int) (holders []*testHo
 			Dialer: transport.NewDialer(credentials, transport.Options{}), RetainedReleaseCount: 2, HasUnusableDisk: h.hasUnusableDisk.Load,
 			ListPeers: func() []topology.Member { return slices.Delete(slices.Clone(members), index, index+1) },
 			VerifyStored: func(ctx context.Context, _ manifest.Digest) bool {
+				h.rereadCount.Add(1)
 				return (!h.isSlow.Load() || wakeup.Sleep(ctx, surveyTimeout+2*time.Second)) && !h.isDeleted.Load() && !h.isDamaged.Load()
 			},
 		})
@@ -186,4 +188,18 @@ func TestLeaseKeepsTheLastCopyForAnOriginThatSetsNoIsNeeded(t *testing.T) {
 	require.False(t, survey.needsLastCopy([]Holding{{}}))
 	survey.holdings = nil
 	require.False(t, survey.needsLastCopy([]Holding{{isNeeded: true}}), "no origin retains the release")
+}
+
+func TestEvictionAsksAnOriginLastOnceItsRereadHasTimedOut(t *testing.T) {
+	for name, originCount := range map[string]int{"another origin": 2, "another server": 1} {
+		holders := startHolders(t, originCount, 3-originCount)
+		slow, server := holders[0], holders[2]
+		server.evictions.timeoutCounts = map[string]int{slow.member.Address: 1}
+		for range 10 { // The origins answer in any order.
+			require.NoError(t, server.evictRelease(t.Context()), name)
+		}
+		require.Zero(t, slow.rereadCount.Load(), name)
+		holders[1].isDamaged.Store(true)
+		require.NoError(t, server.evictRelease(t.Context()), name)
+	}
 }
