@@ -136,8 +136,7 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *
 	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
 	hasIntactCopy, damagedCount := rereadUntilIntact(ctx, holders, func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
 		lease.addAddresses(holder.Address)
-		// Each request that is dropped uses up the probe timeout before the next one starts.
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(max(1, len(forwarderAddresses)))*replica.RereadProbeTimeout+estimateRereadDuration(wait.release.SizeBytes))
+		ctx, cancel := context.WithTimeout(ctx, computeRollbackRereadTimeout(wait.release.SizeBytes, len(forwarderAddresses)))
 		defer cancel()
 		return requestReread(holder, forwarderAddresses, newRereadSender(ctx, o.dialer, reread))
 	})
@@ -155,6 +154,12 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *
 	}
 	return fmt.Errorf("cannot roll back to release %q: no holder (%s) has confirmed an intact copy, directly or through an origin or a tracker; "+
 		"repeat the command once one answers, or add --skip-rehash to roll back without the reread", wait.release.Name, joinedNames)
+}
+
+// computeRollbackRereadTimeout ends only a reread that hangs: it allows for a twentieth of minRereadBytesPerSecond, since its expiry may refuse the rollback.
+// Each request that is dropped uses up the probe timeout before the next of forwarderCount starts.
+func computeRollbackRereadTimeout(sizeBytes int64, forwarderCount int) time.Duration {
+	return time.Duration(max(1, forwarderCount))*replica.RereadProbeTimeout + estimateRereadDuration(20*sizeBytes)
 }
 
 // listForwarderAddresses returns the addresses of the reachable origins, and then those of the trackers.

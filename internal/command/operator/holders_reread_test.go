@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,6 +33,11 @@ func TestRollbackAsksHoldersUntilOneIsIntact(t *testing.T) {
 	require.LessOrEqual(t, requestCount, maxAskedServerCount)
 	damagedCount, _ = runRereads(false, syscall.ECONNREFUSED)
 	require.Zero(t, damagedCount)
+}
+
+func TestRollbackWaitsForTheRereadOfASlowDisk(t *testing.T) {
+	const sizeBytes, bytesPerSecond = 100e9, 10e6
+	require.Greater(t, computeRollbackRereadTimeout(sizeBytes, 2), sizeBytes/bytesPerSecond*time.Second)
 }
 
 func TestRollbackYieldsOnlyToALaterActivation(t *testing.T) {
