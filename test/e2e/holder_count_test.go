@@ -117,15 +117,33 @@ func TestNewOriginWaitsForAServerThatIsLoadingItsManifests(t *testing.T) {
 
 func TestNewOriginDoesNotWaitForAStoppedServerWithoutTheRelease(t *testing.T) {
 	t.Parallel()
-	fleet, metricsAddress := StartFleet(t, 0), ReserveAddress(t)
-	origin := fleet.Origins[0]
+	fleet := StartFleet(t, 0)
 	publishSequence(t, fleet, 1, 2, smallSize, "--copies", "1")
+	requireReadinessWithoutFirstRelease(t, fleet, ".")
+}
+
+func TestOriginAsksAMemberThatReplacedItsTrackerForTheHolders(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	publishSequence(t, fleet, 1, 2, smallSize, "--copies", "1")
+	replaced, added := fleet.Trackers[0], fleet.StartTracker()
+	fleet.MustRun("trackers", "add", added.Address)
+	WaitUntil(t, "the first tracker is removed", func() bool { return fleet.Run("trackers", "remove", replaced.Address).ExitCode == 0 })
+	fleet.Trackers = []*Node{added}
+	replaced.Stop()
+	requireReadinessWithoutFirstRelease(t, fleet, "pieces") // Its records name the added tracker.
+}
+
+// requireReadinessWithoutFirstRelease erases erasedPath on the origin, which alone holds v1, while a server is stopped.
+func requireReadinessWithoutFirstRelease(t *testing.T, fleet *Fleet, erasedPath string) {
+	t.Helper()
+	origin, metricsAddress := fleet.Origins[0], ReserveAddress(t)
 	fleet.StartAgent("ams", "r1")
 	stoppedAgent := fleet.StartAgent("ams", "r1")
 	waitForHolders(t, fleet, 3, "v2")
 	stoppedAgent.Stop()
 	origin.Stop()
-	origin.EraseDataDirectory()
+	RemoveTree(t, filepath.Join(origin.DataDirectory, erasedPath))
 	origin.Args = append(origin.Args, "--metrics-listen", metricsAddress)
 	origin.Start()
 	origin.WaitForStderr("node started")

@@ -22,7 +22,9 @@ func newOriginRole(n *node) originRole {
 		Config: n.buildReplicaConfig(), DataDirectory: n.config.DataDirectory, Store: n.store, CheckDiskHang: n.disk.CheckHang,
 		StoreOptions:        piecestore.Options{Logger: n.config.Logger, ReserveBytes: n.config.ReserveBytes, MinReservePercent: n.config.MinReservePercent, OnDeletion: n.config.logOriginDeletion},
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
-		ListHolders:         trackerclient.NewClient(n.config.TrackerAddresses, n.dialer).ListHolders,
+		ListHolders: func(ctx context.Context, channel string, manifestDigest manifest.Digest) ([]string, error) {
+			return trackerclient.NewClient(n.session.ListTrackerAddresses(), n.dialer).ListHolders(ctx, channel, manifestDigest)
+		},
 	})
 	created.Register(n.server, n.routes)
 	n.deltas.RegisterPlanning(n.routes)
