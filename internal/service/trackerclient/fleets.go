@@ -84,7 +84,7 @@ func (c *Client) CheckSingleHistory(ctx context.Context, first *Head) error {
 }
 
 // checkSilentOutsiders returns an error if one of silentAddresses, which have not answered within outsiderTimeout, may be a tracker of another fleet.
-// It accepts a member and a former one. Unless every member answers, it accepts any address, which may be another name of one that is down.
+// While a member is down, or a stored record has a former one, it accepts any address, which may be another name of that tracker.
 func (c *Client) checkSilentOutsiders(ctx context.Context, group record.TrackerGroup, silentAddresses []string) error {
 	addresses := slices.DeleteFunc(slices.Clone(silentAddresses), group.HasMember)
 	if len(addresses) > 0 && !c.areOutsidersChecked.Load() && c.reachesEveryMember(ctx, group, silentAddresses) {
@@ -92,11 +92,12 @@ func (c *Client) checkSilentOutsiders(ctx context.Context, group record.TrackerG
 		if err != nil {
 			return err
 		}
-		for _, address := range addresses {
-			if !slices.ContainsFunc(records, func(stored *record.Record) bool { return stored.State.Trackers.HasMember(address) }) {
-				return fmt.Errorf("tracker %s is not a member of the group %q and has not answered within %s, so it may belong to another fleet; list only the trackers of one",
-					address, group.Addresses, outsiderTimeout)
-			}
+		hasFormerMember := slices.ContainsFunc(records, func(stored *record.Record) bool {
+			return slices.ContainsFunc(stored.State.Trackers.Addresses, func(address string) bool { return !group.HasMember(address) })
+		})
+		if !hasFormerMember {
+			return fmt.Errorf("tracker %s is not a member of the group %q and has not answered within %s, so it may belong to another fleet; list only the trackers of one",
+				addresses[0], group.Addresses, outsiderTimeout)
 		}
 	}
 	c.areOutsidersChecked.Store(true)

@@ -1,6 +1,7 @@
 package trackerclient
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"testing"
@@ -85,10 +86,17 @@ func TestMemberWithTwoListedNamesHidesNoAbsentMember(t *testing.T) {
 
 func TestSilentFormerMemberBlocksNoCommand(t *testing.T) {
 	t.Parallel()
-	client, _ := newClientWithSilentOutsider(t, func(member, silent string) [][]string { return [][]string{{member, silent}, {member}} })
-	head, err := client.GetHead(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, client.CheckSingleHistory(t.Context(), head))
+	for name, otherAddress := range map[string]string{"its own address": "", "another name": e2e.ReserveAddress(t)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, _ := newClientWithSilentOutsider(t, func(member, silent string) [][]string {
+				return [][]string{{member, cmp.Or(otherAddress, silent)}, {member}}
+			})
+			head, err := client.GetHead(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, client.CheckSingleHistory(t.Context(), head))
+		})
+	}
 }
 
 func TestReadNamesASilentTrackerThatMayBeAnAbsentMember(t *testing.T) {
