@@ -1,15 +1,13 @@
-# The reload of one channel rolled back another channel's plan
+# The reload of one channel rolls back another channel's plan (open)
 
 **Found by.** A model, as an independent tester, with real processes.
 
 **Symptom.** While `default` baked, a good release of another channel reloaded the shared service for 20 s. The health check of `default` failed three times, and its good plan rolled back.
 
-**Cause.** A drain and a reload stop the whole service, but only the channel's own suspended its checks.
+**Cause.** A drain and a reload stop the whole service, but only the channel's own suspend its checks.
 
-**Fix.** A failed check that overlaps another channel's drain or hook makes the server `failing`, and never `unhealthy`. So it finishes no step until a check passes, and the failures count again when that hook ends.
+**Attempt.** Excusing the checks that overlap another channel's hook let bad releases pass their steps, and is undone: see [that bug](reload-of-another-channel-hid-a-bad-release.md).
 
-**Rejected.** Suspending the checks would let a bake end without one.
+**Why it stays.** The agent sees the same checks and hooks in two histories: the other channel's hook stops a shared service, or the services are separate and the release fails by itself during that hook. The second must halt the plan, so both do. Telling them apart needs a new setting for the channels that share a service.
 
-**Cost.** A bad release is detected later, by at most the other channel's hook timeouts. If the other release leaves the service down, both fail, since the check cannot tell which is the cause.
-
-**Test.** `TestFailedChecksCountOnlyAfterTheReloadOfAnotherChannel`.
+**Test.** `TestReloadOfASharedServiceFailsNoOtherChannel`, an expected failure.

@@ -249,19 +249,6 @@ func (m *Machine) ApplyHealthCheck(failureCause string) {
 	}
 }
 
-// IsReloading reports whether the drain or the hook of this channel may have stopped the service, for at most their timeouts.
-func (m *Machine) IsReloading() bool {
-	return m.config.HasActivationHook && (m.Attempt.Action == ActionLoad || m.Attempt != Attempt{} && m.IsDrained)
-}
-
-// ApplyFailedCheckDuringReload applies a failed check that has overlapped IsReloading of another channel.
-// The server finishes no step until a check passes, but such failures alone never make it unhealthy.
-func (m *Machine) ApplyFailedCheckDuringReload() {
-	if m.NeedsHealthChecks() {
-		m.failedCheckCount = max(m.failedCheckCount, 1)
-	}
-}
-
 func (m *Machine) resetHealth(health rollout.Health) {
 	m.health, m.healthCause, m.failedCheckCount = health, "", 0
 }

@@ -151,7 +151,7 @@ func (a *Activator) Wake() { a.wake.Notify() }
 // Run performs the machine's actions and health checks until ctx ends. It then awaits them, and stores the clean exit.
 func (a *Activator) Run(ctx context.Context) {
 	var action worker[activationstate.Result]
-	var healthChecks worker[checkResult]
+	var healthChecks worker[string]
 	for hasHookEnded := false; ctx.Err() == nil; {
 		next := a.decide()
 		if hasHookEnded {
@@ -187,8 +187,8 @@ func (a *Activator) Run(ctx context.Context) {
 				a.machine.AbortAttempt(hungSwitchCause)
 			}
 			hasHookEnded, a.hookRunID = a.hookRunID != "", ""
-		case result := <-healthChecks.results:
-			a.applyCheckResult(result)
+		case failureCause := <-healthChecks.results:
+			a.machine.ApplyHealthCheck(failureCause)
 		case <-a.wake:
 		case <-ctx.Done():
 		}

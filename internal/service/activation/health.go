@@ -3,7 +3,6 @@ package activation
 import (
 	"context"
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"rackswarm/internal/support/wakeup"
@@ -38,30 +37,11 @@ func (c HealthCheck) waitUntilHealthy(ctx context.Context, input hookInput) (las
 	}
 }
 
-// checkResult is the result of one periodic check.
-type checkResult struct {
-	failureCause   string // empty for a success
-	overlapsReload bool   // of another channel
-}
-
-func (a *Activator) isOtherChannelReloading() bool {
-	return slices.ContainsFunc(a.config.Server.ListActivators(), func(other *Activator) bool { return other != a && other.GetMachine().IsReloading() })
-}
-
-func (a *Activator) applyCheckResult(result checkResult) {
-	if result.failureCause != "" && result.overlapsReload {
-		a.machine.ApplyFailedCheckDuringReload()
-	} else {
-		a.machine.ApplyHealthCheck(result.failureCause)
-	}
-}
-
-// prepareHealthChecks returns the function that checks the current release periodically.
-func (a *Activator) prepareHealthChecks() func(context.Context, chan<- checkResult) {
+// prepareHealthChecks returns the function that checks the current release periodically. It sends "" for a success.
+func (a *Activator) prepareHealthChecks() func(context.Context, chan<- string) {
 	check, input := a.config.Hook.HealthCheck, a.newHookInput(a.machine.Current, a.machine.PreviousName, rand.Text())
-	return func(ctx context.Context, results chan<- checkResult) {
+	return func(ctx context.Context, failureCauses chan<- string) {
 		for failureCause := ""; ; wakeup.Sleep(ctx, check.Interval) {
-			wasReloading := a.isOtherChannelReloading()
 			switch err := check.run(ctx, input); {
 			case ctx.Err() != nil:
 				return
@@ -75,7 +55,7 @@ func (a *Activator) prepareHealthChecks() func(context.Context, chan<- checkResu
 				failureCause = ""
 			}
 			select {
-			case results <- checkResult{failureCause, wasReloading || a.isOtherChannelReloading()}:
+			case failureCauses <- failureCause:
 			case <-ctx.Done():
 			}
 		}
