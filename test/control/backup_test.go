@@ -10,6 +10,7 @@ import (
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 // findAttemptsAfterLostDisks halts v2, restarts the trackers with disks and the failed servers with empty ones, and returns the other servers that then switch to v2.
@@ -117,4 +118,45 @@ func TestRestoredTrackersSuspectTheFirstServerOfALaterStep(t *testing.T) {
 		w.runFor(quiescenceTime)
 		require.Len(t, w.attempts["v2"], 2, "restore after %s", delay)
 	}
+}
+
+// listFailedNamesAfterEmptiedTrackers removes r0-0, on which v2 has failed, and twice restarts the trackers with empty disks.
+func (w *world) listFailedNamesAfterEmptiedTrackers() []string {
+	w.runFor(time.Minute)
+	require.Equal(w.t, []string{"r0-0"}, w.listFailedNames("v2"))
+	w.servers[0].removeFromFleet()
+	w.servers[0].removalCause = membership.RemovalUnknown // Emptied trackers have no tombstone.
+	for range 2 {
+		w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+		w.runFor(quiescenceTime)
+	}
+	return w.listFailedNames("v2")
+}
+
+func TestFailureOfARemovedServerOutlastsEmptiedTrackersWithoutAHalt(t *testing.T) {
+	for _, isCanary := range []bool{true, false} {
+		w := newWorld(t, 1, nil, 3, 2)
+		w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
+		if isCanary {
+			w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-0"}))
+		} else {
+			w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newRackPlan()))
+			require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+		}
+		require.Equal(t, []string{"r0-0"}, w.listFailedNamesAfterEmptiedTrackers(), "canary: %t", isCanary)
+		w.requireCommit(record.ActionClearHalt, w.clearHalt)
+		w.runFor(time.Second)
+		w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+		w.runFor(quiescenceTime)
+		require.Empty(t, w.listFailedNames("v2"), "canary: %t", isCanary)
+	}
+}
+
+func TestFailureOfAReplacedReleaseOutlastsEmptiedTrackers(t *testing.T) {
+	w := newWorld(t, 1, nil, 3, 2)
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newRackPlan()))
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+	w.requireCommit(record.ActionPublish, w.publishRelease("v3"))
+	knownissue.ExpectFailure(t, "no copy has the failures of a replaced release", len(w.listFailedNamesAfterEmptiedTrackers()) == 0)
 }

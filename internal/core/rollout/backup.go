@@ -18,9 +18,9 @@ const (
 	restoredCause = "failed before the trackers lost their state"
 )
 
-// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel, the step of its plan,
-// and the successes of its active release and its fallback. Every server stores and reports a copy, so that a halt outlasts
-// the disks of the trackers and of the failed servers.
+// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel and of its staged or rolled-back release,
+// the step of its plan, and the successes of its active release and its fallback.
+// Every server stores and reports a copy, so that a halt outlasts the disks of the trackers and of the failed servers.
 //
 // Within one epoch, these are only added. The removal of one starts the next epoch, so no earlier copy restores it.
 type FailureBackup string
@@ -89,7 +89,7 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 			case !rollout.PredatesCluster && !p.input.IsNewCluster: // A cluster has lost nothing of a rollout that it has started itself.
 			case Result(encoded.GetResult()) == ResultSucceeded:
 				p.restoreSuccess(rollout, encoded)
-			case rollout.Result == ResultNone && record.DecodePosition(backup.GetHaltClearedPosition()).Compare(p.HaltClearedPosition) >= 0:
+			case rollout.Result != ResultSucceeded && record.DecodePosition(backup.GetHaltClearedPosition()).Compare(p.HaltClearedPosition) >= 0:
 				p.restoreEntries(rollout, encoded)
 			}
 		}
@@ -160,7 +160,7 @@ func (p *pass) updateFailureBackup(previous []*trackerpb.FailureBackup) {
 		}
 	}
 	for _, rollout := range slices.Backward(p.Rollouts) {
-		if rollout.Result == ResultNone && (rollout.HasHalt() || rollout.StepIndex > 0 && findPlan(p.channel, rollout.Position) != nil) {
+		if p.needsFailureBackup(rollout) || rollout.Result == ResultNone && rollout.StepIndex > 0 && findPlan(p.channel, rollout.Position) != nil {
 			p.backUpFailures(next, rollout)
 		}
 	}
@@ -188,12 +188,18 @@ func (p *pass) backUpSuccess(backup *trackerpb.FailureBackup, rollout *Rollout, 
 	}
 }
 
-// backUpFailures adds the step of rollout to backup, and during a halt its definite failures, up to MaxFailureBackupSize.
+// needsFailureBackup reports whether the failures of rollout halt it, or prevent the promotion of its staged or rolled-back release.
+func (p *pass) needsFailureBackup(rollout *Rollout) bool {
+	isStaged := p.channel.Staged != nil && p.channel.Staged.Position == rollout.Position
+	return rollout.Result == ResultNone && (rollout.HasHalt() || isStaged) || rollout.Result == ResultRolledBack && p.isSignedAsActive(rollout)
+}
+
+// backUpFailures adds the step of rollout to backup, and if needsFailureBackup its definite failures, up to MaxFailureBackupSize.
 func (p *pass) backUpFailures(backup *trackerpb.FailureBackup, rollout *Rollout) {
 	const maxOverhead = 96 // of the positions, the length prefixes and a larger epoch
 	encoded := &trackerpb.RolloutChange{Position: record.EncodeOptionalPosition(rollout.Position), StepIndex: uint32(rollout.StepIndex), HaltingCount: uint32(rollout.HaltingCount)}
 	for _, failure := range p.listFailures(p.fleet, p.name, rollout) {
-		if !failure.IsDefinite() || !rollout.HasHalt() {
+		if !failure.IsDefinite() || !p.needsFailureBackup(rollout) {
 			continue
 		}
 		entry := encodeEntry(failure.NodeName, failure.Entry)
