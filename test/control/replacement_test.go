@@ -30,6 +30,21 @@ func TestShortLivedServersProlongNoBake(t *testing.T) {
 	}
 }
 
+func TestShortLivedServersWithoutAGrantProlongNoBake(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 1)
+	w.makeEphemeral(defaultExpireAfter)
+	w.deployUntilBaking(newRackPlan())
+	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+	w.servers[1].stopProcess()
+	for index := range 6 {
+		added := w.addServer("r1", 10+index, nil)
+		added.isEphemeral, added.verifiedAt[computeDigest("v2")] = true, w.now+time.Hour
+		w.schedule(10*time.Second, added.stopProcess)
+		w.runFor(30 * time.Second)
+	}
+	require.Equal(t, rollout.ResultSucceeded, w.findRollout("v2").Result)
+}
+
 func TestShortLivedReplacementsProlongNoBake(t *testing.T) {
 	w := newWorld(t, 1, nil, 1, 2)
 	w.makeEphemeral(defaultExpireAfter)
