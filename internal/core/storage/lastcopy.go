@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,8 +33,24 @@ func (c evictionChecks) endEvictions() {
 	}
 }
 
+// errOutdatedUsage means that the caller measures the disk again, since other goroutines have had deletionSlot.
+var errOutdatedUsage = errors.New("the disk usage is outdated")
+
+// runCheck releases deletionSlot during the check of id, which may wait for another node's reread. The requester
+// r reserves nothing meanwhile, so that no other request needs the same eviction. It has both again on return.
+func (c evictionChecks) runCheck(ctx context.Context, r *Release, id manifest.Digest) {
+	s := r.store
+	r.clearReservations()
+	s.deletionSlot.Release(1)
+	endEviction, err := s.checkEviction(ctx, id)
+	c[id] = evictionResult{endEviction, err}
+	_ = s.deletionSlot.Acquire(context.WithoutCancel(ctx), 1) // It fails only after a cancellation.
+	r.measureReservations(r.listAllFiles())
+}
+
 // planEviction is diskUsage.planEviction without last copies. Every release of its result has passed the check.
-func (c evictionChecks) planEviction(ctx context.Context, u *diskUsage, requester int) ([]int, error) {
+// It returns errOutdatedUsage after each new check.
+func (c evictionChecks) planEviction(ctx context.Context, r *Release, u *diskUsage, requester int) ([]int, error) {
 	s := u.store
 	var refusal error
 	for {
@@ -50,15 +67,17 @@ func (c evictionChecks) planEviction(ctx context.Context, u *diskUsage, requeste
 				return false
 			}
 			result, isChecked := c[id]
-			if !isChecked {
-				result.endEviction, result.err = s.checkEviction(ctx, id)
-				c[id] = result
-			}
-			return result.err != nil
+			return !isChecked || result.err != nil
 		})
 		if position < 0 || ctx.Err() != nil {
 			return deleted, ctx.Err()
 		}
-		u.Releases[deleted[position]].IsLastCopy, refusal = true, c[u.items[deleted[position]].id].err
+		id := u.items[deleted[position]].id
+		result, isChecked := c[id]
+		if !isChecked {
+			c.runCheck(ctx, r, id)
+			return nil, errOutdatedUsage
+		}
+		u.Releases[deleted[position]].IsLastCopy, refusal = true, result.err
 	}
 }

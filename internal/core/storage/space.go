@@ -140,13 +140,17 @@ func (r *Release) reserveSpace(ctx context.Context, files []int) error {
 	defer s.deletionSlot.Release(1)
 	err := r.evictReleases(ctx)
 	if err != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		for file := range r.files {
-			r.setReservationLocked(file, retention.Space{})
-		}
+		r.clearReservations()
 	}
 	return err
+}
+
+func (r *Release) clearReservations() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for file := range r.files {
+		r.setReservationLocked(file, retention.Space{})
+	}
 }
 
 // extendReservation is reserveSpace for a release that is already open. A refusal becomes its fault.
@@ -188,7 +192,10 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		if r.knownCount < len(r.manifest.Pieces) {
 			usage.Releases[requester].IsProvisional = true // Only the last hash shows how much space a draft needs.
 		}
-		deleted, err := checks.planEviction(ctx, usage, requester)
+		deleted, err := checks.planEviction(ctx, r, usage, requester)
+		if errors.Is(err, errOutdatedUsage) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
