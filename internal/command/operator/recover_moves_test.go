@@ -76,6 +76,20 @@ func TestCanaryOfAHaltedReleaseKeepsItAfterARecovery(t *testing.T) {
 	require.Equal(t, "v1", selected.discardHistory(t, discarded, "v1").selectNextRelease(selected.getTarget(), &record.Release{}))
 }
 
+func TestServerLeavesAStagedReleaseThatOnlyADiscardedHistoryHasActivated(t *testing.T) {
+	for _, canaries := range [][]record.Selector{nil, {{Server: "other"}}} {
+		for _, isReplaced := range []bool{false, true} {
+			selected := new(testHistory).publishRelease("v1", "1").commitRelease(record.DefaultChannel, "v2", "2", true, canaries...)
+			staged, discarded := selected.getTarget(), selected.forkEpoch()
+			discarded.Channels[record.DefaultChannel] = record.Channel{Active: staged, Recent: discarded.GetChannel(record.DefaultChannel).Recent}
+			if isReplaced {
+				selected.commitRelease(record.DefaultChannel, "v3", "3", true)
+			}
+			require.Equal(t, "v1", selected.discardHistory(t, discarded).selectNextRelease(staged, &record.Release{}), "canaries %v, replaced: %t", canaries, isReplaced)
+		}
+	}
+}
+
 func TestRecoveryMovesOnlyTheFallbackOfALaterHistory(t *testing.T) {
 	common := new(testHistory).publishRelease("v1", "1")
 	selected, discarded := common.forkEpoch().deployRelease("v2"), common.fork().publishRelease("x", "x")

@@ -11,7 +11,8 @@ import (
 func (c *controlledRelease) describeActivation(node *Node) {
 	local, release, entry := node.local, c.release, c.state.GetEntry(node.Name)
 	node.isSelected, node.IsSwitched = c.channel.SelectRelease(node.Source.Member) == release, local.HasSwitchedTo(node.Source.ResolveVariant(release))
-	hasMovedOn := !node.IsSwitched && (c.snapshot.isLaterRelease(c.channel.TranslatePosition(local.ActivePosition), release) || c.snapshot.isLaterRelease(local.FailedPosition, release))
+	rank := rollout.RankActivation(c.channel, node.Source.Member, local.ActivePosition)
+	hasMovedOn := !node.IsSwitched && (c.snapshot.isLaterRelease(rank, release) || c.snapshot.isLaterRelease(local.FailedPosition, release))
 	if hasMovedOn && !node.isSelected {
 		node.State = StateActive
 	}

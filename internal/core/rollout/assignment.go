@@ -128,7 +128,7 @@ func SelectRelease(fleet record.State, channelName string, member topology.Membe
 		// A rollback below the fallback concerns only a server whose release it has withdrawn.
 		isEarlier := release.Position.Compare(lowest.Position) < 0
 		switch {
-		case release.Position.Compare(report.RunningPosition) <= 0, release.Position.Compare(report.FailedPosition) <= 0, hasPassedMovedRelease(channel, release, report):
+		case release.Position.Compare(report.RunningPosition) <= 0, release.Position.Compare(report.FailedPosition) <= 0, hasPassedMovedRelease(channel, release, member, report):
 			return nil
 		case fleet.Limits.IsReleasePaused(release), slices.Contains(assignment.BlockedPositions, release.Position):
 		case report.RunningName == "" && fleet.Limits.IsPaused && release != channel.Active: // That rollback has withdrawn nothing from the server.
@@ -173,7 +173,7 @@ func (c Channel) listBlockedPositions(channel record.Channel, member topology.Me
 		// The disk of a restored server does not show that its service has passed a fallback.
 		isPassed := channel.Active != nil && release.Position.Compare(channel.Active.Position) < 0 && report.RunningName != "" &&
 			release.Position.Compare(report.RunningPosition) > 0 && c.hasLoadedAfter(member.Name, release.Position)
-		if isPassed || hasPassedMovedRelease(channel, release, report) || c.FindBlock(channel, release, member, report) != BlockNone {
+		if isPassed || hasPassedMovedRelease(channel, release, member, report) || c.FindBlock(channel, release, member, report) != BlockNone {
 			positions = append(positions, release.Position)
 		}
 	}

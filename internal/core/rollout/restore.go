@@ -4,12 +4,19 @@ import (
 	"slices"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 // The functions of this file restore what the trackers have lost with their disks, or a recovery has moved.
 
 // continueSuccess gives a moved release without a plan the success of its earlier rollout, whose later failures still count.
+// A moved fallback also keeps the limit of failures of its earlier plan.
 func (p *pass) continueSuccess() {
+	if fallback := GetFallback(p.channel); fallback != nil && fallback.IsMoved() {
+		if moved, earlier := p.FindRollout(fallback.Position), p.FindRollout(fallback.ContinuedPosition); earlier.Result == ResultSucceeded {
+			moved.Result, moved.ToleratedCount = ResultSucceeded, max(moved.ToleratedCount, earlier.ToleratedCount)
+		}
+	}
 	if active := p.channel.Active; active != nil && active.IsMoved() && p.channel.GetPlan() == nil && p.FindRollout(active.ContinuedPosition).Result == ResultSucceeded {
 		p.FindRollout(active.Position).Result = ResultSucceeded
 	}
@@ -106,10 +113,20 @@ func (p *pass) renameRollouts() {
 	}
 }
 
+// RankActivation is channel.TranslatePosition for an activation on member. A promotion or a new canary keeps the position of a
+// staged release, so an activation above all candidates of member is that of a discarded history, and keeps its position.
+func RankActivation(channel record.Channel, member topology.Member, position record.Position) record.Position {
+	rank := channel.TranslatePosition(position)
+	if rank != position && slices.ContainsFunc(ListCandidates(channel, member), func(release *record.Release) bool { return release.Position.Compare(rank) >= 0 }) {
+		return rank
+	}
+	return position
+}
+
 // hasPassedMovedRelease reports whether the server runs a release of the selected history that followed release before a recovery moved that,
 // or runs release itself and needs it only as a fallback.
-func hasPassedMovedRelease(channel record.Channel, release *record.Release, report Report) bool {
-	rank := channel.TranslatePosition(report.RunningPosition)
+func hasPassedMovedRelease(channel record.Channel, release *record.Release, member topology.Member, report Report) bool {
+	rank := RankActivation(channel, member, report.RunningPosition)
 	// A plan's rollback has the rank of the activations that followed the plan's release, and no ContinuedPosition.
 	isRepeated := release.ContinuedPosition != record.Position{} && (channel.Active == nil || release.Position.Compare(channel.Active.Position) >= 0)
 	return rank != report.RunningPosition && (rank.Compare(release.Position) > 0 || rank == release.Position && !isRepeated)

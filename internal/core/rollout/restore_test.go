@@ -67,6 +67,23 @@ func TestMovedPlanKeepsItsSuccess(t *testing.T) {
 	require.Equal(t, ResultSucceeded, state.Channels["llm"].FindRollout(fleet.Position).Result)
 }
 
+func TestMovedFallbackKeepsItsFailuresTolerated(t *testing.T) {
+	for toleratedCount, expected := range map[int]Halt{1: HaltFailed, 2: HaltNone} {
+		fleet, servers := newMovedFleet()
+		fallback := fleet.Channels["llm"].Plan.Fallback
+		var channel Channel
+		earlier := channel.addRollout(fallback.ContinuedPosition, "v1")
+		earlier.Result, earlier.ToleratedCount = ResultSucceeded, toleratedCount
+		for index := range servers {
+			servers[index].Location, servers[index].Report.IsLoaded, servers[index].Report.MaxFailureCount = servers[0].Location, false, 2
+			earlier.Entries[servers[index].Name] = Entry{Phase: PhaseFailed, Cause: "exit status 1", Location: servers[0].Location}
+		}
+		input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}
+		moved := Advance(Advance(State{Channels: map[string]Channel{"llm": channel}}, input), input).Channels["llm"].FindRollout(fallback.Position)
+		require.Equal(t, expected, moved.GetHalt(servers[0].Location), "%d tolerated failures", toleratedCount)
+	}
+}
+
 func TestMovedPublicationKeepsItsSuccess(t *testing.T) {
 	for _, expected := range []Result{ResultNone, ResultSucceeded} {
 		fleet, servers := newMovedFleet()

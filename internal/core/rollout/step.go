@@ -92,7 +92,7 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 			own.excused++
 		case server.isAbsent(), server.hasPassed(rollout.Position), !server.IsReachable && !entry.isMonitored() && !hasPlan:
 			own.absent++
-		case hasPassedMovedRelease(p.channel, p.channel.Active, server.Report):
+		case hasPassedMovedRelease(p.channel, p.channel.Active, server.Member, server.Report):
 			own.absent++
 		case isLate:
 		case !entry.isMonitored() && p.hasJoinedDuringRollout(server):
