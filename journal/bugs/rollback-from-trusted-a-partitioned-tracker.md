@@ -8,8 +8,8 @@
 
 **Fix.** It merges the snapshots of the trackers, and waits for one that can commit. Without such a tracker, the record alone decides.
 
-**Regression.** The merged snapshot kept a removed canary that only the partitioned tracker listed, so a later tester's rollback was refused. An unreachable server that any tracker has removed no longer counts.
+**Regression.** The merged snapshot kept a removed canary that only the partitioned tracker listed, so a later tester's rollback was refused. An unreachable server that is removed no longer counts. That first trusted every tracker's removals, and two testers showed that an outdated one then hid a canary that had returned. If a tracker with a leader answers, only such trackers' removals count (`TestRemovalsOfAPartitionedTrackerCountOnlyWithoutALeader`).
 
-**Cost.** A server that was removed, returned behind a partition and is down again does not count either.
+**Cost.** None is known.
 
 **Tests.** The cases "tracker is partitioned" and "canary was removed" of `TestRollbackFromAReleaseWithdrawsNoLaterOne`.

@@ -11,7 +11,7 @@
 **A second route.** Another model, as a tester, showed that a repetition was recognized only by the earlier entries of `PastRollouts`. A release that only canaries had run, or that later rollbacks had displaced, is not among them. Staging a known name now sets `is_staged_again`.
 The same tester showed that one failed server kept a good rollback, or its reversal, out of the record. Only a failed rollout that is not good is omitted now.
 
-**Cost.** One optional field of a release. An operator of the fifth version drops it, which leaves the earlier comparison.
+**Cost.** One optional field of a release. An operator of the fifth version drops it, which leaves the earlier comparison. A publisher without the field is refused once another channel has it; the upgrade replaces every publisher anyway.
 
 **Tests.** `TestMissedRollbackOutlastsAnyNumberOfLaterReleases`, `TestRevertSkipsAnUndoneRollback`.
 

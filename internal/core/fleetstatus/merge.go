@@ -31,7 +31,9 @@ func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
 	selection := nodeSelection{}
 	for _, source := range current {
 		merged.Trackers = append(merged.Trackers, source.Trackers...)
-		merged.RemovedNames = append(merged.RemovedNames, source.RemovedNames...)
+		if source.HasLeader() || !merged.HasLeader() { // A partitioned tracker misses the return of a node.
+			merged.RemovedNames = append(merged.RemovedNames, source.RemovedNames...)
+		}
 		if source.State.Position == merged.State.Position {
 			merged.State = merged.State.OmitPublications(source.lapsedPositions)
 		}

@@ -38,6 +38,15 @@ func TestSilentDocumentFailsAtStallTimeoutWithoutADeadline(t *testing.T) {
 	})
 }
 
+func TestLateDocumentGetsTheRestOfStallTimeoutWithoutADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, new(retrier).fetchDocument(t.Context(), func(ctx context.Context) error {
+			wakeup.Sleep(ctx, chunking.StallTimeout-documentTimeout-time.Second)
+			return ctx.Err()
+		}))
+	})
+}
+
 func TestBodyAfterBodyTimeoutIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)

@@ -213,7 +213,7 @@ func (r *retrier) fetchDocument(ctx context.Context, fetch func(context.Context)
 		if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
 			remainingTime -= timeout
 			if timeout = min(2*timeout, maxHeaderTimeout); !hasDeadline {
-				timeout = min(timeout, max(remainingTime, documentTimeout))
+				timeout = max(remainingTime, documentTimeout)
 			}
 			return &temporaryError{cause: err, isStall: true}
 		}
