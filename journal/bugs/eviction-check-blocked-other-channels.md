@@ -8,6 +8,6 @@
 
 **Fix.** The requester gives up the slot and its reservation during a check, and then measures and plans again. Giving up only the slot failed: the other request counted the reservation, and needed the same eviction.
 
-**Cost.** One more measurement of the disk for each check. Another request may take the free space meanwhile.
+**Cost.** One more measurement of the disk for each check.
 
 **Test.** `TestEvictionCheckDelaysNoOtherRequest`.

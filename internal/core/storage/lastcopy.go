@@ -37,15 +37,41 @@ func (c evictionChecks) endEvictions() {
 var errOutdatedUsage = errors.New("the disk usage is outdated")
 
 // runCheck releases deletionSlot during the check of id, which may wait for another node's reread. The requester
-// r reserves nothing meanwhile, so that no other request needs the same eviction. It has both again on return.
+// r suspends its reservation meanwhile, so that no other request needs the same eviction. It has both again on return.
 func (c evictionChecks) runCheck(ctx context.Context, r *Release, id manifest.Digest) {
 	s := r.store
+	r.setSuspendedReservation(r.getReservation())
+	defer r.setSuspendedReservation(retention.Space{})
 	r.clearReservations()
 	s.deletionSlot.Release(1)
 	endEviction, err := s.checkEviction(ctx, id)
 	c[id] = evictionResult{endEviction, err}
 	_ = s.deletionSlot.Acquire(context.WithoutCancel(ctx), 1) // It fails only after a cancellation.
 	r.measureReservations(r.listAllFiles())
+}
+
+func (r *Release) setSuspendedReservation(reserved retention.Space) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.suspendedReservation = reserved
+}
+
+// computeHeadroom returns the space that must remain obtainable after a request of the release id: the policy's
+// headroom, and the suspended reservations of at least its priority. An upload ignores those, since it can be evicted.
+func (s *Store) computeHeadroom(id manifest.Digest) retention.Space {
+	headroom, priority := s.getPolicy().GetHeadroom(id), s.getPriority(id)
+	if priority.Class == retention.ClassUpload {
+		return headroom
+	}
+	for _, r := range s.listRegisteredReleases() {
+		r.mutex.Lock()
+		suspended := r.suspendedReservation
+		r.mutex.Unlock()
+		if suspended != (retention.Space{}) && s.getPriority(r.id).Compare(priority) >= 0 {
+			headroom = headroom.Add(suspended)
+		}
+	}
+	return headroom
 }
 
 // planEviction is diskUsage.planEviction without last copies. Every release of its result has passed the check.

@@ -131,7 +131,7 @@ func (s *Store) hasSpaceForReservations(headroom retention.Space) bool {
 // make it fit. A release that is refused reserves nothing. The caller holds planMutex.
 func (r *Release) reserveSpace(ctx context.Context, files []int) error {
 	s := r.store
-	if r.measureReservations(files); r.getReservation() == (retention.Space{}) || s.hasSpaceForReservations(s.getPolicy().GetHeadroom(r.id)) {
+	if r.measureReservations(files); r.getReservation() == (retention.Space{}) || s.hasSpaceForReservations(s.computeHeadroom(r.id)) {
 		return nil
 	}
 	if err := s.deletionSlot.Acquire(ctx, 1); err != nil {
@@ -221,7 +221,7 @@ func (r *Release) evictReleases(ctx context.Context) error {
 
 // planEviction keeps the cache from which an open release copies, unless a retained release would be deleted instead.
 func (u *diskUsage) planEviction(requester int) ([]int, error) {
-	if headroom := u.store.getPolicy().GetHeadroom(u.items[requester].id); headroom != (retention.Space{}) {
+	if headroom := u.store.computeHeadroom(u.items[requester].id); headroom != (retention.Space{}) {
 		state := u.State
 		state.Allocations = append(slices.Clip(state.Allocations), retention.Allocation{Owners: []int{requester}, Reserved: headroom})
 		if _, err := retention.PlanEviction(state, requester); err != nil {

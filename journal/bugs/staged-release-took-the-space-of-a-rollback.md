@@ -1,0 +1,13 @@
+# A staged release took the space of a committed rollback
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**Symptom.** A rollback needed a server's free space and that of a release which an origin was rereading. A release that was staged in another channel meanwhile took the free space, and the rollback stalled with `disk is full`.
+
+**Cause.** A regression: `runCheck` cleared the requester's reservation for the whole eviction check.
+
+**Fix.** The reservation is suspended instead, and counts as headroom for requests of at most its priority. Such a request is refused unless both fit after all possible evictions. It does not perform or await the other's eviction.
+
+**Cost.** Such a request may report `disk is full` until it is repeated after the check. It assumes that the check succeeds, as the first request does.
+
+**Test.** `TestRequesterKeepsItsSpaceDuringAnEvictionCheck`.
