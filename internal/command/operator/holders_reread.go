@@ -54,6 +54,7 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 	if err != nil {
 		return nil //nolint:nilerr // as documented
 	}
+	snapshot = replaceStaleSnapshot(ctx, snapshot, o.trackers.GetSufficientSnapshot)
 	channel := snapshot.State.GetChannel(o.channel)
 	release, _ := o.findReleaseIn(ctx, channel, name) // nil after an error
 	if release == nil || isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) {
@@ -81,6 +82,20 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases
 		}
 	}
 	return nil
+}
+
+// replaceStaleSnapshot returns first if its tracker can commit a record. Otherwise first may lack
+// records, so it returns the result of getMerged, unless that fails.
+func replaceStaleSnapshot(ctx context.Context, first *fleetstatus.Snapshot,
+	getMerged func(context.Context, func(*fleetstatus.Snapshot) bool) (*fleetstatus.Snapshot, error),
+) *fleetstatus.Snapshot {
+	isCurrent := func(snapshot *fleetstatus.Snapshot) bool { return snapshot.Group.Problem == "" }
+	if !isCurrent(first) {
+		if merged, err := getMerged(ctx, isCurrent); err == nil {
+			return merged
+		}
+	}
+	return first
 }
 
 // findLaterRelease returns the release of current to which a rollback to targetName yields, or nil: another that servers may run, and whose
@@ -169,10 +184,12 @@ func listForwarderAddresses(snapshot *fleetstatus.Snapshot) (addresses []string)
 			addresses = append(addresses, node.Address)
 		}
 	}
+	otherMembers := slices.Clone(snapshot.State.Trackers.Addresses) // The snapshot may be that of one tracker.
 	for _, tracker := range snapshot.Trackers {
 		addresses = append(addresses, tracker.Address)
+		otherMembers = slices.DeleteFunc(otherMembers, func(member string) bool { return member == tracker.Address || member == tracker.MemberAddress })
 	}
-	return addresses
+	return append(addresses, otherMembers...)
 }
 
 // rereadUntilIntact calls reread for maxAskedServerCount of holders at a time. It stops
