@@ -8,6 +8,7 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestUncordonOfARetiredServerFailsNoPlan(t *testing.T) {
@@ -68,4 +69,29 @@ func TestStepDoesNotPassOnAServerThatIsDownSinceItsCordon(t *testing.T) {
 	require.Zero(t, w.findRollout("v2").StepIndex)
 	w.servers[0].startProcess()
 	w.requireSuccess("v2")
+}
+
+// findResultAfterMaintenance returns the result of a plan whose step has a tolerated failure, and a healthy server that is killed under a cordon.
+func findResultAfterMaintenance(t *testing.T, restart func(*server)) rollout.Result {
+	t.Helper()
+	w, plan := newWorld(t, 1, nil, 2, 3), newRackPlan()
+	plan.MaxFailureCount, plan.BakeDuration, w.defects["v2"] = 2, 5*time.Minute, defect{kind: defectFailsHook, serverName: "r0-0"}
+	w.deployUntilBaking(plan)
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-1"))
+	w.runFor(time.Second)
+	w.servers[1].killProcess()
+	w.runFor(2 * rollout.LossTimeout)
+	restart(w.servers[1])
+	w.runFor(10 * time.Second)
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	return w.waitForResult("v2")
+}
+
+func TestPowerOffUnderACordonFailsNoPlanWithAToleratedFailure(t *testing.T) {
+	require.Equal(t, rollout.ResultSucceeded, findResultAfterMaintenance(t, (*server).startProcess))
+}
+
+func TestEmptyDiskUnderACordonFailsNoPlanWithAToleratedFailure(t *testing.T) {
+	knownissue.ExpectFailure(t, "a cordoned server that returns with an empty disk no longer offsets a tolerated failure",
+		findResultAfterMaintenance(t, (*server).restartWithEmptyDisk) == rollout.ResultRolledBack)
 }

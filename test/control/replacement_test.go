@@ -199,7 +199,28 @@ func TestToleratedFailureDuringAHaltDoesNotProlongIt(t *testing.T) {
 	w.runFor(5 * time.Second)
 	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
 	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.runFor(quiescenceTime)
+	require.Equal(t, []string{"r0-0"}, w.listFailedNames("v2"))
+	isHalted := w.findRollout("v2").IsHalted()
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
 	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+	knownissue.ExpectFailure(t, "a tolerated failure keeps a halt whose first failure has ended", isHalted)
+}
+
+func TestEndOfALaterFailureEndsNoHalt(t *testing.T) {
+	w := newWorld(t, 1, nil, 2, 1, 2)
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r1-0"}
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}, {{Rack: "r1"}}}, BakeDuration: 5 * time.Second, MaxFailureCount: 3}))
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.addServer("r1", 1, nil)
+	w.addServer("r1", 2, nil)
+	w.runFor(30 * time.Second)
+	w.servers[0].servedName = ""
+	w.waitUntil("the second failure", func() bool { return len(w.listFailedNames("v2")) == 2 })
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.runFor(time.Minute)
+	require.True(t, w.findRollout("v2").IsHalted())
+	require.Equal(t, "v1", w.findServer("r2-0").servedName)
 }
 
 func TestShortLivedServersWithOneNameProlongNoBake(t *testing.T) {

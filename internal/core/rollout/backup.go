@@ -99,6 +99,9 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 
 // restoreSuccess ends no halt of a rollout whose state the trackers have kept, since encoded may be of a discarded history.
 func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange) {
+	if staged := p.channel.Staged; staged != nil && (staged.Position == rollout.Position || staged.ContinuedPosition == rollout.Position) {
+		return // Only another history can have promoted it.
+	}
 	successor := rollout // A recovery moves the halt with the release.
 	if active := p.channel.Active; active != nil && active.ContinuedPosition == rollout.Position {
 		successor = p.FindRollout(active.Position)

@@ -149,7 +149,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	case server.HasDeparted && entry.Phase == PhaseObserved:
 		entry.Presence, entry.HadRelease = PresenceDeparted, false
 	case server.isAbsent() && p.isObservedUnderCordon(server.Name, entry):
-		entry.Phase, entry.Presence = PhaseAbsent, PresenceReporting
+		entry.Phase, entry.Presence, entry.HasSwitched = PhaseAbsent, PresenceReporting, true
 	case server.SilentTime >= LossTimeout:
 		entry.Presence = PresenceLost
 	case server.isAbsent():

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -142,9 +141,8 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 	if isPlanned && plan != nil && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) {
 		rollout.Halt = halt
 	}
-	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone {
-		// A later silence may end without a command, which must not end the halt.
-		rollout.HaltingCount = max(cmp.Or(rollout.HaltingCount, len(failures)), countFunc(failures, func(failure Failure) bool { return failure.Cause != "" }))
+	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone && rollout.HaltingCount == 0 {
+		rollout.HaltingCount = len(failures)
 	}
 }
 
@@ -178,7 +176,7 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 	// A departed server and its replacement count as one.
 	members := map[string]topology.Member{}
 	for name, entry := range rollout.Entries {
-		if entry.Phase == PhaseObserved && !entry.isFailure() || !p.fleet.IsCordoned(name) {
+		if (entry.Phase == PhaseObserved || entry.Phase == PhaseAbsent && entry.HasSwitched) && !entry.isFailure() || !p.fleet.IsCordoned(name) {
 			members[name] = entry.toMember(name)
 		}
 	}

@@ -140,3 +140,21 @@ func TestCopyOfADiscardedSuccessEndsNoHaltOfAMovedPlan(t *testing.T) {
 	require.Equal(t, ResultNone, actual.Result)
 	require.True(t, actual.IsHalted())
 }
+
+func TestCopyOfADiscardedPromotionEndsNoFailureOfACanary(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		fleet, servers := newMovedFleet()
+		staged := fleet.Channels["llm"].Active
+		earlier := staged.ContinuedPosition
+		if !isMoved {
+			staged = newTestRelease("v2", 2)
+		}
+		fleet.Channels["llm"] = record.Channel{Active: newTestRelease("v1", 1), Staged: staged}
+		var channel Channel
+		rollout := channel.addRollout(earlier, "v2")
+		rollout.PredatesCluster, rollout.Entries[servers[0].Name] = true, Entry{Phase: PhaseObserved, Cause: "crashed", IsCanary: true, Location: servers[0].Location}
+		servers[1].Report.FailureBackup = newSuccessBackup(t, earlier)
+		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+		require.Len(t, state.ListFailures(fleet, "llm", staged.Position), 1, "moved: %t", isMoved)
+	}
+}

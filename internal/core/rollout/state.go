@@ -74,7 +74,7 @@ type Entry struct {
 	// RevokedRetryPosition equals RecordPosition if a retry has ended without a result, so that Cause is of an earlier attempt. Only events depend on it.
 	RevokedRetryPosition record.Position
 	// HadRelease is set if the server has had a release since its grant and its last clean exit, and HasSwitched once it
-	// has reported the switch. They reveal a lost disk.
+	// has reported the switch. They reveal a lost disk. In PhaseAbsent, HasSwitched marks a server that went down under a cordon.
 	HadRelease, HasSwitched bool
 	// HasLostDisk is set in PhaseUnknown if the server has reported an empty disk to a rollout that LacksHistory.
 	HasLostDisk bool
@@ -132,7 +132,7 @@ type Rollout struct {
 	MissingCount int
 	// ToleratedCount is the limit of failures of its plan. It outlasts the plan, and a scale-in does not lower it.
 	ToleratedCount int
-	// HaltingCount is the number of failures that has halted the plan or was reported since, until fewer remain. So no change of its servers ends that halt.
+	// HaltingCount is the number of failures that has halted the plan, until fewer remain. So no change of its servers ends that halt.
 	HaltingCount int
 	// Halt applies to every rack. RackHalts omits HaltNone.
 	Halt      Halt
