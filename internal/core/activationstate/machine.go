@@ -188,7 +188,7 @@ func (m *Machine) finishSwitch() {
 
 func (m *Machine) markSucceeded() {
 	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore = m.Current, Release{}, false, false
-	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
+	m.RejoinPosition, m.UnprovenPosition, m.IsFallbackWithdrawn = record.Position{}, record.Position{}, false
 }
 
 func (m *Machine) failAttempt(cause string) {

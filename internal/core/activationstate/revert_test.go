@@ -128,3 +128,35 @@ func TestCanaryRevertsToNoReleaseThatAPlanWithdrawsDuringItsHook(t *testing.T) {
 	require.Equal(t, []string{"switch v1", "load v1"}, s.runActions())
 	require.Equal(t, "v3", s.getReport().FailedRelease)
 }
+
+func TestRevertSkipsTheFailedRollbackAfterARestart(t *testing.T) {
+	for name, isCleanExit := range map[string]bool{"crash": false, "clean exit": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestServer(Config{RevertsOnFailure: true})
+			s.publishRelease("v2")
+			s.runActions()
+			s.publishRollback("v1")
+			s.failingActions = []string{"load v1", "load v3", "load v4"}
+			require.Equal(t, []string{"switch v1", "load v1", "switch v2", "load v2"}, s.runActions())
+			s.inputs.Assignment.BlockedPositions = []record.Position{s.channel.Active.Position}
+			for _, releaseName := range []string{"v3", "v4"} {
+				s.publishRelease(releaseName)
+				for index := range s.channel.PastRollouts {
+					past := &s.channel.PastRollouts[index]
+					past.IsGood = past.Release.Name != "v3"
+				}
+				s.runActionsUntil("load " + releaseName)
+				expected := []string{"switch v2", "load v2"}
+				if isCleanExit {
+					s.FinishAction(Result{IsCancelled: true})
+					s.Stop()
+					expected = append([]string{"load " + releaseName}, expected...)
+				}
+				s.restartProcess()
+				// A new process decides before it has an assignment.
+				require.Equal(t, Action{}, s.Decide(Inputs{Fleet: s.getInputs().Fleet}))
+				require.Equal(t, expected, s.runActions())
+			}
+		})
+	}
+}

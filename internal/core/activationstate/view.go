@@ -198,7 +198,7 @@ func (v *View) isWithdrawn(release Release, endPosition record.Position) bool {
 
 // replaceWithdrawnFallback selects Fallback again before a revert. A plan's rollback may start after the attempt for Current, and yet precede its position.
 func (v *View) replaceWithdrawnFallback() {
-	if v.Fallback != (Release{}) && v.Attempt.Purpose != PurposeRevert && v.Failure.RevertCause == "" && v.isWithdrawn(v.Fallback, v.Current.Position) {
+	if v.Fallback != (Release{}) && !v.IsFallbackWithdrawn && v.Attempt.Purpose != PurposeRevert && v.Failure.RevertCause == "" && v.isWithdrawn(v.Fallback, v.Current.Position) {
 		v.Fallback = cmp.Or(v.selectFallback(v.Current), v.Fallback)
 	}
 }
@@ -216,7 +216,7 @@ func (v *View) selectFallback(target Release) Release {
 		return Release{}
 	}
 	var kept Release // The rollback that has withdrawn it has failed here.
-	if own == v.Current && v.IsBelowFailure() && isUsable(own) {
+	if (own == v.Current && v.IsBelowFailure() || own == v.Fallback && v.IsFallbackWithdrawn) && isUsable(own) {
 		kept = own
 	}
 	if !isUsable(own) || v.isWithdrawn(own, target.Position) {
