@@ -188,6 +188,8 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	hasFailed := local.FailedPosition != (record.Position{}) && (selected == nil || local.FailedPosition.Compare(selected.Position) >= 0)
 	if hasFailed && !c.isRetryRequested(node) || node.IsUnhealthy() {
 		node.State, node.Reason = StateFailed, joinReasons(local.Reason, cmp.Or(node.Reason, otherReason))
+	} else if node.IsHalted && local.HookState == HookFailed { // The halt withholds the release that would replace the failed one.
+		node.State, node.Reason = StateFailed, joinReasons(cmp.Or(node.Reason, otherReason), local.Reason)
 	}
 	if node.IsReverted {
 		node.HookState = HookFailed

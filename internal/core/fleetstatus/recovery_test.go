@@ -123,7 +123,8 @@ func TestFailedServersOfAHaltAreNamedAfterTwoRecoveries(t *testing.T) {
 	for _, active := range []*record.Release{movedOnce, moveRelease(*movedOnce, 1)} {
 		require.Equal(t, fleetstatus.StateFailed, describeServer(v2, active).State)
 		require.Equal(t, fleetstatus.PhaseFailed, describeServer(v2, active).Phase)
-		require.Equal(t, fleetstatus.StateStaged, describeServer(v1, active).State)
+		require.Equal(t, fleetstatus.StateFailed, describeServer(v1, active).State)
+		require.False(t, describeServer(v1, active).HasFailed, "the failure of v1 does not count for the moved release")
 		require.Equal(t, fleetstatus.PhaseHalted, describeServer(v1, active).Phase)
 	}
 }

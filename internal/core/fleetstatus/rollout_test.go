@@ -216,3 +216,12 @@ func TestCordonedServersStallNoRollout(t *testing.T) {
 	snapshot.State.CordonedNames = []string{"a", "b"}
 	require.Equal(t, fleetstatus.ConditionActive, snapshot.DescribeChannel(record.DefaultChannel).Condition.Kind)
 }
+
+func TestHaltedReleaseHidesNoEarlierHookFailure(t *testing.T) {
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v3}, fixture.NewServer("a", fixture.WithActive(v3, fleetstatus.HookFailed)),
+		fixture.NewServer("b", fixture.WithActive(v2, fleetstatus.HookFailed), fixture.WithGrantRequest(v3)))
+	server := fixture.AddHalt(snapshot, v3, "a").DescribeFleet("", testTime).Servers[1]
+	require.Equal(t, fleetstatus.StateFailed, server.State)
+	require.Regexp(t, "^rolling activation halted .*; activation hook failed: exit status 1$", server.Reason)
+	require.Equal(t, fleetstatus.ConditionHalted, snapshot.DescribeChannel(record.DefaultChannel).Condition.Kind)
+}

@@ -11,7 +11,7 @@ import (
 
 const (
 	reasonCatchingUp = "catching up: no tracker or up-to-date peer has confirmed the newest record"
-	warningDrained   = "the server stays drained until an activation hook succeeds, since no channel has both a hook and a release; " +
+	warningDrained   = "the server stays drained until an activation hook succeeds, since no channel has both a hook and a release that has not failed; " +
 		"to end that by hand, cordon it, return it to service, and uncordon it"
 )
 
