@@ -117,6 +117,18 @@ func (p Poll) ListAwaited() (names []string) {
 	return names
 }
 
+// ListCoverCandidates returns the names of the voters of which one continuous answer would satisfy CheckQuorum.
+func (p Poll) ListCoverCandidates() (names []string) {
+	count := p.countAnswers()
+	if countPresent(count.ServerNames, count.intact) == len(count.ServerNames) {
+		names = append(names, count.ServerNames...)
+	}
+	if count.areNamed && countPresent(count.WitnessNames, count.intact) == len(count.WitnessNames) {
+		names = append(names, count.WitnessNames...)
+	}
+	return names
+}
+
 func (p Poll) hasRecord() bool { return p.Newest.Position != record.Position{} }
 
 // CheckQuorum returns an error unless a holder of every confirmed record has answered, so that a node may activate.

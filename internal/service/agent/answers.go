@@ -12,9 +12,10 @@ import (
 
 // answer says that the ledger includes the records which a node had at answeredAt, or later.
 type answer struct {
-	answeredAt   time.Time
-	hasLostDisk  bool
-	isContinuous bool // as in witness.Node; false if the answer was relayed
+	answeredAt  time.Time
+	hasLostDisk bool
+	// continuousAt is the time of the last direct answer, if that had witness.Node.IsContinuous. A relayed answer cannot show that.
+	continuousAt time.Time
 }
 
 // mergedSet holds the last answer of each node, received directly or through other nodes.
@@ -37,9 +38,14 @@ func (s *mergedSet) addAnswers(response *agentpb.GossipResponse, requestedAt tim
 		}
 	}
 	for _, relayed := range response.GetAnswers() {
-		addAnswer(relayed.GetNameHash(), answer{answeredAt: requestedAt.Add(-time.Duration(relayed.GetAgeMilliseconds()) * time.Millisecond)})
+		answeredAt := requestedAt.Add(-time.Duration(relayed.GetAgeMilliseconds()) * time.Millisecond)
+		addAnswer(relayed.GetNameHash(), answer{answeredAt: answeredAt, continuousAt: s.answers[relayed.GetNameHash()].continuousAt})
 	}
-	addAnswer(xxhash.Sum64String(response.GetNodeName()), answer{answeredAt: requestedAt, hasLostDisk: hasLostDisk, isContinuous: response.GetIsCaughtUp() && !response.GetLacksGroupConfirmation()})
+	nameHash, direct := xxhash.Sum64String(response.GetNodeName()), answer{answeredAt: requestedAt, hasLostDisk: hasLostDisk}
+	if response.GetIsCaughtUp() && !response.GetLacksGroupConfirmation() {
+		direct.continuousAt = requestedAt
+	}
+	addAnswer(nameHash, direct)
 }
 
 // findAnswer returns the zero answer if the node called name has given none.

@@ -115,7 +115,7 @@ func (g *gossip) buildPoll() witness.Poll {
 		}
 		poll.Nodes = append(poll.Nodes, witness.Node{
 			Name: member.Name, IsOrigin: member.IsOrigin, IsEphemeral: g.session.IsEphemeral(member.Name),
-			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk, IsContinuous: found.isContinuous,
+			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk, IsContinuous: !found.continuousAt.IsZero(),
 		})
 	}
 	poll.Newest = g.ledger.GetNewest().GetState() // Read last: it includes the records of every answer.
@@ -123,8 +123,12 @@ func (g *gossip) buildPoll() witness.Poll {
 }
 
 // listAwaitedPeers returns the peers whose answers poll lacks.
-func (g *gossip) listAwaitedPeers(poll witness.Poll) (peers []topology.Member) {
-	for _, name := range poll.ListAwaited() {
+func (g *gossip) listAwaitedPeers(poll witness.Poll) []topology.Member {
+	return g.findPeers(poll.ListAwaited())
+}
+
+func (g *gossip) findPeers(names []string) (peers []topology.Member) {
+	for _, name := range names {
 		if peer, isKnown := g.peers.getFleet().FindMember(name); isKnown && !g.peers.isSelf(peer) {
 			peers = append(peers, peer)
 		}

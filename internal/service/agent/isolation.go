@@ -69,7 +69,8 @@ func (d *isolationDetector) buildPoll(maxAge time.Duration) witness.Poll {
 		if node := &poll.Nodes[index]; node.Name == g.peers.selfName {
 			node.HasLostRecords, node.IsContinuous = false, wakeup.IsClosed(g.session.WatchGroupConfirmed()) && !g.session.WasSuspended()
 		} else {
-			node.HasAnswered = !g.merged.findAnswer(node.Name).answeredAt.Before(since)
+			found := g.merged.findAnswer(node.Name)
+			node.HasAnswered, node.IsContinuous = !found.answeredAt.Before(since), !found.continuousAt.Before(since)
 		}
 	}
 	return poll
@@ -127,7 +128,8 @@ func (d *isolationDetector) selectTargets() []topology.Member {
 	if len(rackPeers)+len(remotePeers) < smallFleetSize {
 		return append(rackPeers, remotePeers...)
 	}
-	return slices.Concat(samplePeers(d.gossip.listAwaitedPeers(poll), 1), samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, divideRandomly(sampleSize, len(rackPeers)+1)))
+	voters := slices.Concat(samplePeers(d.gossip.listAwaitedPeers(poll), 1), samplePeers(d.gossip.findPeers(poll.ListCoverCandidates()), 1))
+	return slices.Concat(voters, samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, divideRandomly(sampleSize, len(rackPeers)+1)))
 }
 
 // collectRequestedAnswers asks other racks and the origins on behalf of the peers that reach too few voters themselves. It returns when ctx ends.

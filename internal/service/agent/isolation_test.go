@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/test/knownissue"
 )
@@ -98,6 +99,41 @@ func TestOnlyAServerThatCannotCountAsExitedNeedsNoOrigin(t *testing.T) {
 		detector := newIsolationDetector(node, func() bool { return true })
 		require.Equal(t, self.isIsolated, detector.checkIsolation(false, true), "%+v", self)
 	}
+}
+
+// The answers of new servers are not relayed until a group confirms them, so no server reaches a majority of a large fleet.
+func TestNewServersOfALargeFleetFindTheirOnlyContinuousVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, detectors := newTestNetwork(t, 6, 20, fakeSession{}), map[string]*isolationDetector{}
+		signed, err := record.Sign(network.credentials.Operator, record.State{
+			FleetID: network.credentials.Operator.GetFleetID(), Position: record.Position{Generation: 1, Sequence: 1}, Action: record.ActionResume, Operator: "test",
+			Voters: record.Voters{OriginNames: []string{"origin"}, ServerNames: []string{"r0:0"}},
+		})
+		require.NoError(t, err)
+		groupConfirmed := make(chan struct{})
+		close(groupConfirmed)
+		network.nodes["r0:0"].session = fakeSession{groupConfirmed: groupConfirmed}
+		origin := topology.Member{Name: "origin", Address: "r5:0", IsOrigin: true} // It is gone, and another node answers there.
+		fleet := topology.NewFleet(append(slices.Clone(network.nodes["r0:0"].peers.getFleet().ListMembers()), origin), nil)
+		for name, node := range network.nodes {
+			node.peers.setFleet(fleet)
+			_, err := node.ledger.Accept(signed.Envelope)
+			require.NoError(t, err)
+			node.continuity.HasStartedEmpty = true
+			close(node.caughtUp)
+			close(node.recordConfirmed)
+			detectors[name] = newIsolationDetector(node, func() bool { return false })
+			detectors[name].checkIsolation(false, true)
+		}
+		time.Sleep(time.Millisecond)
+		network.startAll(func(node *gossip, ctx context.Context) { detectors[node.peers.selfName].run(ctx, func() {}) })
+		for range 3 * maxAnswerAge / (fastRoundCount * fastRoundInterval) {
+			time.Sleep(fastRoundCount * fastRoundInterval)
+			for name, detector := range detectors {
+				require.False(t, detector.checkIsolation(false, true), name)
+			}
+		}
+	})
 }
 
 func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
