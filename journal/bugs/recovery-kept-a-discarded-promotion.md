@@ -10,4 +10,9 @@
 
 **Cost.** A canary whose labels no longer match its selector returns to the active release at a recovery that moves it, as in earlier versions.
 
+**Open.** Another model, as a tester, found two more routes with real processes. No fix was attempted. Both need the record to say which servers the selected history has made canaries of each ranked release.
+
+- A withheld release of a plan is a candidate above the rank, so such a server keeps the discarded promotion until its step (`TestServerLeavesADiscardedPromotionDuringAPlan`).
+- An ephemeral canary that was absent when another release was staged has no such candidate, and goes back (`TestCanaryThatTheRecordOmitsKeepsItsReleaseAfterARecovery`).
+
 **Test.** `TestServerLeavesAStagedReleaseThatOnlyADiscardedHistoryHasActivated`.

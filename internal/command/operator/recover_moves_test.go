@@ -8,6 +8,7 @@ import (
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/test/knownissue"
 )
 
 // deployRelease makes a release active with a plan whose fallback is the recent release v1.
@@ -88,6 +89,26 @@ func TestServerLeavesAStagedReleaseThatOnlyADiscardedHistoryHasActivated(t *test
 			require.Equal(t, "v1", selected.discardHistory(t, discarded).selectNextRelease(staged, &record.Release{}), "canaries %v, replaced: %t", canaries, isReplaced)
 		}
 	}
+}
+
+func TestServerLeavesADiscardedPromotionDuringAPlan(t *testing.T) {
+	selected := new(testHistory).publishRelease("v1", "1").commitRelease(record.DefaultChannel, "v2", "2", true)
+	staged, discarded := selected.getTarget(), selected.forkEpoch()
+	discarded.Channels[record.DefaultChannel] = record.Channel{Active: staged, Recent: discarded.GetChannel(record.DefaultChannel).Recent}
+	recovered := selected.deployRelease("v3").discardHistory(t, discarded)
+	actual := recovered.selectNextRelease(staged, recovered.getTarget())
+	require.Contains(t, []string{"", "v1"}, actual)
+	knownissue.ExpectFailure(t, "a server keeps v2, which only the discarded history has activated, while the plan withholds v3", actual == "")
+}
+
+func TestCanaryThatTheRecordOmitsKeepsItsReleaseAfterARecovery(t *testing.T) {
+	selected := new(testHistory).publishRelease("v1", "1").commitRelease(record.DefaultChannel, "v2", "2", true, record.Selector{Server: "canary"})
+	running := selected.getTarget()
+	selected.commitRelease(record.DefaultChannel, "v3", "3", true) // The canary is absent, so EarlierCanaries omits it.
+	require.Empty(t, selected.selectNextRelease(running, &record.Release{}))
+	actual := selected.discardHistory(t, selected.forkEpoch().publishRelease("x", "x")).selectNextRelease(running, &record.Release{})
+	require.Contains(t, []string{"", "v1"}, actual)
+	knownissue.ExpectFailure(t, "a canary of the selected history returns from v2 to v1", actual == "v1")
 }
 
 func TestRecoveryMovesOnlyTheFallbackOfALaterHistory(t *testing.T) {
