@@ -10,4 +10,4 @@
 
 **Cost.** One small file. An eviction by `57610f4`, by an origin that has since lost its disk, or in the second before a crash leaves no consent. The origin cannot tell that from a release that it never had, so one server keeps the last copy until the origin has room, or either has a lower `--retain-releases`.
 
-**Test.** `TestConsentToAnEvictionOutlastsARestartOfTheOrigin`.
+**Tests.** `TestConsentToAnEvictionOutlastsARestartOfTheOrigin`. A later tester showed the crash with real processes, in 4 of 5 runs. `TestConsentToAnEvictionOutlastsACrashBeforeItIsSaved` is its expected failure, and removes the file instead. Saving before the eviction would close that case, and was not attempted.

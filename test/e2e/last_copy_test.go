@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
 )
 
 // startFleetWithFullServers returns a fleet whose first three servers are stopped, hold v1 and v2, and have no room for
@@ -175,8 +179,9 @@ func TestFullServersEvictWhatTheirSwitchExpiresBesideAnOriginWithAFailedDisk(t *
 	waitForServerCounts(t, fleet, 2, 0)
 }
 
-func TestConsentToAnEvictionOutlastsARestartOfTheOrigin(t *testing.T) {
-	t.Parallel()
+// evictWithConsent returns a fleet whose stopped origin has evicted v1 for v3, and whose stopped server needs the space of v1.
+func evictWithConsent(t *testing.T) *Fleet {
+	t.Helper()
 	fleet := StartFleet(t, 1, "--retain-releases", "3")
 	origin, fullAgent := fleet.Origins[0], fleet.Agents[0]
 	for _, node := range []*Node{origin, fullAgent} {
@@ -187,7 +192,27 @@ func TestConsentToAnEvictionOutlastsARestartOfTheOrigin(t *testing.T) {
 	fullAgent.Stop()
 	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1", "--allow-eviction")
 	origin.Stop()
-	origin.Start()
-	fullAgent.Start()
+	return fleet
+}
+
+func TestConsentToAnEvictionOutlastsARestartOfTheOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := evictWithConsent(t)
+	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
 	waitForServerCounts(t, fleet, 1, 0)
+}
+
+func TestConsentToAnEvictionOutlastsACrashBeforeItIsSaved(t *testing.T) {
+	t.Parallel()
+	fleet := evictWithConsent(t)
+	require.NoError(t, os.Remove(filepath.Join(fleet.Origins[0].DataDirectory, "state", "eviction-consents")))
+	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
+	var isBlocked bool
+	WaitUntil(t, "the server runs v3, or keeps the last copy of v1", func() bool {
+		return slices.ContainsFunc(fleet.GetStatus().Servers, func(server ServerStatus) bool {
+			isBlocked = strings.Contains(server.Reason, `no other node confirms a copy of rollback release "v1"`)
+			return isBlocked || server.ActiveRelease == "v3"
+		})
+	})
+	knownissue.ExpectFailure(t, "a server waits for the space of a release that the operator has given up", isBlocked)
 }
