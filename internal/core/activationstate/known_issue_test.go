@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/test/knownissue"
 )
 
@@ -31,4 +32,20 @@ func TestSecondFailedCanaryRevertsAfterAFailedRollback(t *testing.T) {
 	s.stageOnSelf("v4")
 	require.Contains(t, s.runActions(), "load v4")
 	knownissue.ExpectFailure(t, "the server has forgotten the failed rollback, and selects no fallback", s.Current.Name == "v4")
+}
+
+func TestRetryRevertsToNoRollbackThatHasFailed(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	s.publishRelease("v2")
+	s.runActions()
+	s.publishRollback("v1")
+	s.failingActions = []string{"load v1", "load v3"}
+	s.runActions()
+	s.inputs.Assignment.BlockedPositions = []record.Position{s.channel.Active.Position}
+	s.publishRelease("v3")
+	require.Equal(t, []string{"switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
+	s.inputs.Assignment.BlockedPositions = nil // The retry ends the halt.
+	s.retryHooks()
+	require.Contains(t, s.runActions(), "load v3")
+	knownissue.ExpectFailure(t, "the server stays on the failed rollback, although it holds v2", s.Current.Name == "v1")
 }

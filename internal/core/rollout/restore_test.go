@@ -158,3 +158,21 @@ func TestCopyOfADiscardedPromotionEndsNoFailureOfACanary(t *testing.T) {
 		require.Len(t, state.ListFailures(fleet, "llm", staged.Position), 1, "moved: %t", isMoved)
 	}
 }
+
+func TestCopyOfADiscardedPromotionEndsNoFailureOfARestagedCanary(t *testing.T) {
+	countFailures := func(hasCopy bool) int {
+		fleet, servers := newMovedFleet()
+		earlier, staged := newTestRelease("v2", 2).Position, newTestRelease("v2", 4)
+		fleet.Channels["llm"] = record.Channel{Active: newTestRelease("v1", 1), Staged: staged}
+		var channel Channel
+		rollout := channel.addRollout(earlier, "v2")
+		rollout.PredatesCluster, rollout.Entries[servers[0].Name] = true, Entry{Phase: PhaseObserved, Cause: "crashed", IsCanary: true, Location: servers[0].Location}
+		if hasCopy {
+			servers[1].Report.FailureBackup = newSuccessBackup(t, earlier)
+		}
+		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+		return len(state.ListFailures(fleet, "llm", staged.Position))
+	}
+	require.Equal(t, 1, countFailures(false))
+	knownissue.ExpectFailure(t, "the success of a discarded promotion erases the crash of a release that was staged again", countFailures(true) == 0)
+}
