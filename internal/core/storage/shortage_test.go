@@ -16,6 +16,7 @@ import (
 	"rackswarm/internal/core/retention"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // These tests check that nothing blocks a rollback, and that space goes to what is most useful.
@@ -37,16 +38,23 @@ func installClosed(t *testing.T, store *Store, f *fixture) *download {
 	return d
 }
 
-// exhaustFileSystem takes every free block and inode.
+// exhaustFileSystem takes every free block and inode. A journal releases freed blocks only at its commit, so it repeats after a sync.
 func exhaustFileSystem(t *testing.T, directory string) {
 	t.Helper()
-	index := 0
-	for _, size := range []int{1 << 20, 64 << 10, 4 << 10, 1, 0} {
-		for os.WriteFile(filepath.Join(directory, fmt.Sprint("filler", index)), make([]byte, size), 0o600) == nil {
-			index++
+	opened, err := os.Open(directory)
+	require.NoError(t, err)
+	defer opened.Close()
+	for index := 0; err == nil; index++ {
+		for _, size := range []int{1 << 20, 64 << 10, 4 << 10, 1, 0} {
+			for os.WriteFile(filepath.Join(directory, fmt.Sprint("filler", index)), make([]byte, size), 0o600) == nil {
+				index++
+			}
+			index++ // Truncating the incomplete file would free its blocks.
 		}
+		require.NoError(t, unix.Syncfs(int(opened.Fd())))
+		err = os.Symlink(strings.Repeat("x", 80), filepath.Join(directory, fmt.Sprint("link", index)))
 	}
-	require.ErrorIs(t, os.Symlink(strings.Repeat("x", 80), filepath.Join(directory, "link")), syscall.ENOSPC)
+	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
 func TestRollbackNeedsNoBlockOrInode(t *testing.T) {
