@@ -8,6 +8,6 @@
 
 **Fix.** The state records that the fallback was already withdrawn when it was selected. It is then not replaced during the attempt, and remains the last resort of the next one.
 
-**Cost.** One optional field in the activation state, `is_fallback_withdrawn`.
+**Cost.** One optional field in the activation state, which [`skipped_position`](retry-reverts-to-a-failed-rollback.md) has since replaced.
 
 **Test.** `TestRevertSkipsTheFailedRollbackAfterARestart`.

@@ -177,8 +177,7 @@ func (v *View) isAttemptSuperseded(due Attempt) bool {
 
 func (v *View) startAttempt(attempt Attempt) {
 	if v.Attempt = attempt; attempt.Purpose == PurposeActivate || attempt.Purpose == PurposeRepeat {
-		v.Fallback = v.selectFallback(attempt.Release)
-		v.IsFallbackWithdrawn = v.Fallback != Release{} && v.isWithdrawn(v.Fallback, attempt.Release.Position)
+		v.updateFallback(attempt.Release)
 	}
 	v.IsRetryAfterRepair = v.IsRetryAfterRepair && !attempt.NeedsGrant
 	v.HasGrantSinceRestore = v.HasGrantSinceRestore || v.IsRestored && attempt.NeedsGrant

@@ -187,8 +187,11 @@ func (m *Machine) finishSwitch() {
 }
 
 func (m *Machine) markSucceeded() {
+	if m.Current.Position.Compare(m.LastGood.Position) > 0 {
+		m.SkippedPosition = record.Position{}
+	}
 	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore = m.Current, Release{}, false, false
-	m.RejoinPosition, m.UnprovenPosition, m.IsFallbackWithdrawn = record.Position{}, record.Position{}, false
+	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
 }
 
 func (m *Machine) failAttempt(cause string) {

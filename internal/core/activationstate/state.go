@@ -120,8 +120,9 @@ type State struct {
 	HookDuration time.Duration `json:"hook_duration,omitzero"` // of LastGood
 	// Fallback is the target of a revert. It is set from the start of an activation until its success.
 	Fallback Release `json:"fallback,omitzero"`
-	// IsFallbackWithdrawn is set if Fallback was selected although a rollback had withdrawn it, since that rollback has failed here.
-	IsFallbackWithdrawn bool `json:"is_fallback_withdrawn,omitzero"`
+	// SkippedPosition is set while the server keeps LastGood although a rollback has withdrawn it. It is that of the
+	// rollback, or of the last release that has failed since. No revert goes to a release of the record up to it.
+	SkippedPosition record.Position `json:"skipped_position,omitzero"`
 	// Retained has the activated releases with distinct contents: Current, LastGood, and then the others, newest first. It is immutable.
 	Retained []Release `json:"retained,omitempty"`
 

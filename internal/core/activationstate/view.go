@@ -41,7 +41,9 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 	if len(candidates) > 0 {
 		v.Selected = candidates[0]
 	}
-	if v.confirmCrash(); !v.HasUnconfirmedCrash { // The crash precedes those commands.
+	v.confirmCrash()
+	v.updateSkippedPosition()
+	if !v.HasUnconfirmedCrash { // The crash precedes those commands.
 		v.applyCommands()
 	}
 	v.updateUnprovenPosition(candidates)
@@ -185,53 +187,26 @@ func (v *View) listPastReleases() (releases []*record.Release) {
 	return releases
 }
 
-// isWithdrawn reports whether the last rollback between release and endPosition has selected another release.
-func (v *View) isWithdrawn(release Release, endPosition record.Position) bool {
+// listRollbacks returns the rollbacks of Channel in no order, and with duplicates.
+func (v *View) listRollbacks() []*record.Release {
+	releases := slices.Concat(v.listPastReleases(), v.Channel.ListEarlierRollbacks(), []*record.Release{v.Channel.Active, v.Channel.ReplacedRollback})
+	return slices.DeleteFunc(releases, func(release *record.Release) bool { return release == nil || !release.IsRollback })
+}
+
+// findWithdrawalPosition returns the position of the last rollback between release and endPosition if that has selected another release, or else zero.
+func (v *View) findWithdrawalPosition(release Release, endPosition record.Position) record.Position {
 	last := release
-	for _, other := range slices.Concat(v.listPastReleases(), v.Channel.ListEarlierRollbacks(), []*record.Release{v.Channel.Active, v.Channel.ReplacedRollback}) {
-		if other != nil && other.IsRollback && other.Position.Compare(last.Position) > 0 && other.Position.Compare(endPosition) < 0 {
-			last = newRelease(other)
+	for _, rollback := range v.listRollbacks() {
+		if rollback.Position.Compare(last.Position) > 0 && rollback.Position.Compare(endPosition) < 0 {
+			last = newRelease(rollback)
 		}
 	}
-	return last.Name != release.Name
+	if last.Name == release.Name {
+		return record.Position{}
+	}
+	return last.Position
 }
 
-// replaceWithdrawnFallback selects Fallback again before a revert. A plan's rollback may start after the attempt for Current, and yet precede its position.
-func (v *View) replaceWithdrawnFallback() {
-	if v.Fallback != (Release{}) && !v.IsFallbackWithdrawn && v.Attempt.Purpose != PurposeRevert && v.Failure.RevertCause == "" && v.isWithdrawn(v.Fallback, v.Current.Position) {
-		v.Fallback = cmp.Or(v.selectFallback(v.Current), v.Fallback)
-	}
-}
-
-// selectFallback returns the release to which a failed activation of target reverts, or zero.
-func (v *View) selectFallback(target Release) Release {
-	isUsable := func(release Release) bool {
-		return release.Name != "" && release.Position.Compare(target.Position) < 0 && !release.hasNameAndIDOf(target) && !v.isWrongVariant(release)
-	}
-	own := v.LastGood
-	if own.Name == "" {
-		own = v.linked
-	}
-	if own.hasNameAndIDOf(target) {
-		return Release{}
-	}
-	var kept Release // The rollback that has withdrawn it has failed here.
-	if (own == v.Current && v.IsBelowFailure() || own == v.Fallback && v.IsFallbackWithdrawn) && isUsable(own) {
-		kept = own
-	}
-	if !isUsable(own) || v.isWithdrawn(own, target.Position) {
-		own = Release{}
-	} else if !v.IsRestored {
-		return own
-	}
-	for _, release := range []Release{newRelease(v.Channel.Active), newRelease(rollout.GetFallback(v.Channel))} {
-		switch {
-		case !isUsable(release), release.Position.Compare(own.Position) <= 0, slices.Contains(v.inputs.Assignment.BlockedPositions, release.Position):
-		case own != Release{} && v.isUnobserved(release.Position):
-			return Release{} // It may have failed here, or else own is older than the server's last good release.
-		default:
-			return release
-		}
-	}
-	return cmp.Or(own, kept)
+func (v *View) isWithdrawn(release Release, endPosition record.Position) bool {
+	return v.findWithdrawalPosition(release, endPosition) != record.Position{}
 }

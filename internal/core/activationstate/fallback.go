@@ -1,0 +1,102 @@
+package activationstate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
+)
+
+// A revert returns the service to the release that it ran before the attempt. A later release of the record takes precedence only if
+// the server cannot rely on its own: a rollback has withdrawn that, or the disk is new or restored.
+//
+// A server keeps a withdrawn release if the rollback fails there, or is no usable fallback. State.SkippedPosition stores that
+// decision, so it depends neither on Failure, which commands erase, nor on the controller's blocks, which a new process lacks.
+
+// selectFallback returns the release to which a failed activation of target reverts, or zero.
+func (v *View) selectFallback(target Release) Release {
+	isUsable := func(release Release) bool {
+		return release.Name != "" && release.Position.Compare(target.Position) < 0 && !release.hasNameAndIDOf(target) && !v.isWrongVariant(release)
+	}
+	own := v.LastGood
+	if own.Name == "" {
+		own = v.linked
+	}
+	if own.hasNameAndIDOf(target) {
+		return Release{}
+	}
+	if !isUsable(own) {
+		own = Release{}
+	}
+	isOwnSelectable := own != Release{} && !v.isWithdrawn(own, target.Position)
+	if isOwnSelectable && !v.IsRestored {
+		return own
+	}
+	for _, release := range []Release{newRelease(v.Channel.Active), newRelease(rollout.GetFallback(v.Channel))} {
+		switch {
+		case !isUsable(release), release.Position.Compare(v.SkippedPosition) <= 0, slices.Contains(v.inputs.Assignment.BlockedPositions, release.Position):
+		case isOwnSelectable && release.Position.Compare(own.Position) <= 0:
+		case isOwnSelectable && v.isUnobserved(release.Position):
+			return Release{} // It may have failed here, or else own is older than the server's last good release.
+		default:
+			return release
+		}
+	}
+	isOwnRunning := own == v.Current && !v.IsRestored && v.inputs.Assignment.LoadedPosition.Compare(own.Position) <= 0
+	if isOwnRunning || !v.isFallbackWithdrawn(own, target.Position) {
+		return own
+	}
+	return Release{}
+}
+
+// isFallbackWithdrawn is isWithdrawn without the rollbacks up to SkippedPosition.
+func (v *View) isFallbackWithdrawn(kept Release, endPosition record.Position) bool {
+	return v.findWithdrawalPosition(kept, endPosition).Compare(v.SkippedPosition) > 0
+}
+
+// updateFallback selects Fallback at the start of an attempt for target.
+func (v *View) updateFallback(target Release) {
+	if v.Fallback = v.selectFallback(target); v.Fallback != (Release{}) {
+		v.SkippedPosition = getMaxPosition(v.SkippedPosition, v.findWithdrawalPosition(v.Fallback, target.Position))
+	}
+}
+
+// updateSkippedPosition applies a Failure after which the server keeps a withdrawn release. It precedes the commands that erase Failure.
+func (v *View) updateSkippedPosition() {
+	kept, failedPosition := cmp.Or(v.Fallback, v.Current), v.Failure.ReleasePosition
+	isFailed := func(rollback *record.Release) bool { return rollback.Position == failedPosition }
+	isWithdrawn := kept.Position.Compare(v.SkippedPosition) < 0 || slices.ContainsFunc(v.listRollbacks(), isFailed)
+	if kept != (Release{}) && kept.Position.Compare(failedPosition) < 0 && isWithdrawn {
+		v.SkippedPosition = getMaxPosition(v.SkippedPosition, failedPosition)
+	}
+}
+
+// replaceWithdrawnFallback selects Fallback again before a revert. A plan's rollback may start after the attempt for Current, and yet precede its position.
+func (v *View) replaceWithdrawnFallback() {
+	if v.Fallback != (Release{}) && v.Attempt.Purpose != PurposeRevert && v.Failure.RevertCause == "" && v.isFallbackWithdrawn(v.Fallback, v.Current.Position) {
+		v.Fallback = cmp.Or(v.selectFallback(v.Current), v.Fallback)
+	}
+}
+
+// replaceFailedFallback follows a failed revert with one to the next older good release that the server has run and retains.
+func (v *View) replaceFailedFallback() {
+	if v.Failure.RevertCause == "" || !v.config.RevertsOnFailure || !v.inputs.IsCaughtUp || v.IsRestored && v.IsPending(v.Selected) {
+		return
+	}
+	var next Release
+	for _, release := range append([]Release{v.LastGood}, v.Retained...) {
+		isGood := release == v.LastGood && !v.isFallbackWithdrawn(release, v.Failure.ReleasePosition) ||
+			slices.Contains(v.inputs.HeldDigests, release.ManifestDigest) && !v.isWithdrawn(release, v.Failure.ReleasePosition) &&
+				slices.ContainsFunc(v.Channel.PastRollouts, func(past record.PastRollout) bool { return past.IsGood && past.Release.Position == release.Position })
+		isOlder := release.Position.Compare(v.Fallback.Position) < 0 && !release.hasNameAndIDOf(v.Fallback) && release.Name != v.Failure.ReleaseName
+		if release.Name != "" && isGood && isOlder && release.Position.Compare(next.Position) > 0 {
+			next = release
+		}
+	}
+	if next != (Release{}) {
+		v.Failure.Cause += fmt.Sprintf("; the revert to release %q failed: %s", v.Fallback.Name, v.Failure.RevertCause)
+		v.Fallback, v.Failure.RevertCause = next, ""
+	}
+}

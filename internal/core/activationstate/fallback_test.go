@@ -1,0 +1,124 @@
+package activationstate
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rackswarm/internal/format/record"
+)
+
+// newServerAfterFailedRollback returns a server that has reverted to v2 from a rollback to v1, which the controller blocks.
+func newServerAfterFailedRollback(t *testing.T) *testServer {
+	t.Helper()
+	s := newTestServer(Config{RevertsOnFailure: true})
+	s.publishRelease("v2")
+	s.runActions()
+	s.publishRollback("v1")
+	s.failingActions = []string{"load v1", "load v3", "load v4"}
+	require.Equal(t, []string{"switch v1", "load v1", "switch v2", "load v2"}, s.runActions())
+	s.inputs.Assignment.BlockedPositions = []record.Position{s.channel.Active.Position}
+	return s
+}
+
+func TestSecondFailedCanaryRevertsAfterAFailedRollback(t *testing.T) {
+	s := newServerAfterFailedRollback(t)
+	for _, name := range []string{"v3", "v4"} {
+		s.stageOnSelf(name)
+		require.Equal(t, []string{"switch " + name, "load " + name, "switch v2", "load v2"}, s.runActions())
+	}
+}
+
+func TestRetryRevertsToNoRollbackThatHasFailed(t *testing.T) {
+	s := newServerAfterFailedRollback(t)
+	s.publishRelease("v3")
+	require.Equal(t, []string{"switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
+	s.inputs.Assignment.BlockedPositions = nil // The retry ends the halt.
+	s.retryHooks()
+	require.Equal(t, []string{"switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
+}
+
+func TestRollbackThatSucceedsOnRetryWithdrawsItsPredecessor(t *testing.T) {
+	s := newServerAfterFailedRollback(t)
+	s.inputs.HeldDigests = append(s.inputs.HeldDigests, s.Current.ManifestDigest)
+	s.inputs.Assignment.BlockedPositions, s.failingActions = nil, nil
+	s.retryHooks()
+	require.Equal(t, []string{"switch v1", "load v1"}, s.runActions())
+	s.publishRelease("v3")
+	s.failingActions = []string{"load v1", "load v3"}
+	require.Equal(t, []string{"switch v3", "load v3", "switch v1", "load v1"}, s.runActions())
+}
+
+func TestLaterRollbackBindsAServerThatHasSkippedOne(t *testing.T) {
+	s := newServerAfterFailedRollback(t)
+	s.publishRollback("v0")
+	s.publishRelease("v3")
+	require.Equal(t, []string{"switch v3", "load v3", "switch v0", "load v0"}, s.runActions())
+}
+
+func TestMissedGoodReleasePrecedesTheOneThatASkippedRollbackHasWithdrawn(t *testing.T) {
+	s := newServerAfterFailedRollback(t)
+	s.publishRelease("missed")
+	s.publishRelease("v3")
+	require.Equal(t, []string{"switch v3", "load v3", "switch missed", "load missed"}, s.runActions())
+}
+
+func TestHaltedRollbackLeavesTheRunningReleaseAsTheFallback(t *testing.T) {
+	for name, hasLoadedRollback := range map[string]bool{"halt": false, "block snapshot from before the rollback": true} {
+		s := newTestServer(Config{RevertsOnFailure: true})
+		s.publishRelease("v2")
+		s.runActions()
+		s.publishRollback("v1")
+		s.inputs.Assignment.BlockedPositions = []record.Position{s.channel.Active.Position}
+		expected := []string{"switch v3", "load v3", "switch v2", "load v2"}
+		if hasLoadedRollback {
+			s.inputs.Assignment.LoadedPosition, expected = s.channel.Active.Position, expected[:2]
+		}
+		s.publishRelease("v3")
+		s.failingActions = []string{"load v3"}
+		require.Equal(t, expected, s.runActions(), name)
+	}
+}
+
+// The hook of each release either always fails or always succeeds, and the server is present for every command.
+func TestRandomCommandsLeaveAServerOnItsLastGoodRelease(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, names := newTestServer(Config{RevertsOnFailure: true}), []string{"v1"}
+		addName := func() string {
+			names = append(names, fmt.Sprint("v", len(names)+1))
+			name := names[len(names)-1]
+			if rapid.Bool().Draw(t, "isFailing") {
+				s.failingActions = append(s.failingActions, "load "+name)
+			}
+			return name
+		}
+		for range rapid.IntRange(1, 20).Draw(t, "commandCount") {
+			switch rapid.SampledFrom([]string{"publish", "stage", "rollback", "retry-hook", "restart"}).Draw(t, "command") {
+			case "publish":
+				s.channel.Staged = nil
+				s.publishRelease(addName())
+			case "stage":
+				s.stageOnSelf(addName())
+			case "rollback":
+				s.channel.Staged = nil
+				s.publishRollback(rapid.SampledFrom(names).Draw(t, "target"))
+			case "retry-hook":
+				s.inputs.Assignment.BlockedPositions = nil
+				s.retryHooks()
+			default:
+				s.restartProcess()
+			}
+			previousName, actions := s.Current.Name, s.runActions()
+			if index := slices.IndexFunc(actions, func(action string) bool { return slices.Contains(s.failingActions, action) }); index >= 0 {
+				require.Equal(t, []string{"switch " + previousName, "load " + previousName}, actions[index+1:])
+			}
+			require.True(t, s.isLoaded(), s.getReport().Reason)
+			if s.Failure != (Failure{}) {
+				s.inputs.Assignment.BlockedPositions = append(s.inputs.Assignment.BlockedPositions, s.Failure.ReleasePosition)
+			}
+		}
+	})
+}
