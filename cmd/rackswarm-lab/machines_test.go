@@ -86,8 +86,10 @@ func runMachines(t *testing.T, startDelay time.Duration) (scenarioPath, director
 		addresses = append(addresses, host.Address.String())
 	}
 	require.NoError(t, underlay.InstallNeighbors())
-	credentials := filepath.Join(t.TempDir(), "fleet")
-	require.NoError(t, exec.CommandContext(t.Context(), productPath, "init", credentials).Run())
+	// Separate machines get a copy, with which a first command does not form the tracker group.
+	original, credentials := filepath.Join(t.TempDir(), "fleet"), filepath.Join(t.TempDir(), "fleet")
+	require.NoError(t, exec.CommandContext(t.Context(), productPath, "init", original).Run())
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", original, credentials).Run())
 
 	startTime := strconv.FormatInt(time.Now().Add(startDelay).Unix(), 10)
 	var commands []*exec.Cmd

@@ -121,7 +121,7 @@ func (m *machineRun) startLocalNode(ctx context.Context) (err error) {
 	return m.startNodes([]*testbed.Node{m.node}, nil)
 }
 
-// prepareOperator generates the releases, and reports a fleet that is not ready at the start.
+// prepareOperator generates the releases, forms the tracker group, and reports a fleet that is not ready at the start.
 func (m *machineRun) prepareOperator(ctx context.Context) (err error) {
 	if m.releases, err = generateReleases(m.scenario, m.bed.Directory); err != nil {
 		return err
@@ -138,7 +138,11 @@ func (m *machineRun) prepareOperator(ctx context.Context) (err error) {
 	ctx, cancel := context.WithDeadline(ctx, m.options.Start.Add(-settleDuration))
 	defer cancel()
 	isExpected := func(node *testbed.Node) bool { return !scenario.MatchName(m.scenario.Fleet.Offline, node.Name) }
-	if err := product.waitForNodes(ctx, isExpected); err != nil {
+	if err = product.waitForNodes(ctx, isExpected); err == nil {
+		// The credentials are a copy, with which the first publication would not form the group.
+		_, err = product.runOperatorCommand(ctx, "trackers init")
+	}
+	if err != nil {
 		m.recorder.AddViolation("the fleet was not ready before the start: %v", err)
 	}
 	return nil

@@ -135,8 +135,9 @@ func (r *rackswarm) Publish(ctx context.Context, release *Release, step scenario
 }
 
 // listCommandArgs returns a command line with the operator's credentials, which args may override.
+// name includes the subcommand, if there is one.
 func (r *rackswarm) listCommandArgs(name string, args []string) []string {
-	return r.expandArgs(slices.Concat([]string{name, "--credentials", "${lab}/fleet/operator"}, r.listTrackerArgs(), args))
+	return r.expandArgs(slices.Concat(strings.Fields(name), []string{"--credentials", "${lab}/fleet/operator"}, r.listTrackerArgs(), args))
 }
 
 func (r *rackswarm) runOperatorCommand(ctx context.Context, name string, args ...string) ([]byte, error) {
