@@ -1,11 +1,16 @@
-# A rollback that starts during a tracker's restart omits its reread (open)
+# A rollback that started during a tracker's restart omitted its reread
 
 **Found by.** A model, as an independent tester, with real processes.
 
 **Symptom.** The tracker was down for the command's first 4 s. The rollback committed a release whose only copy was damaged, and reported the outcome `unknown`.
 
-**Cause.** `verifyRollbackCopies` succeeds if no tracker answers within 2 s, or if the first snapshot has no holder. The rest of the command retries for longer.
+**Cause.** The reread was a separate step that passed whenever it found no tracker, no release or no holder, and the commit did not check that it had run.
+By reading, it was also omitted if the target was active at the start and then replaced, if a variant became needed later, and if a node that the trackers did not list as a holder had every piece.
 
-**Fix.** None. Waiting 10 s for the snapshot, and refusing without one, still committed the release. The likely reason is that a restarted tracker lists no holder yet, and `holderWait.run` then ends after 1 s. The reread would have to cover the holders that the commit's own check finds.
+**Fix.** The change that selects the release defers itself until each needed variant has been reread, and is repeated afterwards. A reread without a holder refuses the rollback. Nodes that have every piece between them are asked to reread too.
 
-**Test.** The expected failure `TestRollbackOmitsNoRereadWhileTheTrackerIsSilent` shows the first condition only.
+**Failed.** Waiting 10 s for the first snapshot, and refusing without one, still committed the release.
+
+**Cost.** One more read of the newest record, and with a running plan or variants one more of the status. A server does not reread an incomplete copy, so the pieces of such copies are verified only when they are transferred.
+
+**Tests.** `TestRollbackOmitsNoRereadWhileTheTrackerIsSilent`, now with real processes and a rotted copy; `TestRollbackRereadsATargetThatWasActiveAtItsStart`; `TestRollbackRereadsAHolderThatTheTrackersHaveYetToList`.

@@ -134,30 +134,32 @@ func (o *Operator) checkHeld(ctx context.Context, release *record.Release, posit
 	if err != nil || wait.isConfirmed {
 		return err
 	}
-	if addresses := wait.findPartialHolders(ctx, o.dialer); addresses != nil {
-		lease.addAddresses(addresses...)
-		lease.holders = nil
-		for index := range wait.snapshot.Nodes {
-			if node := &wait.snapshot.Nodes[index]; slices.Contains(addresses, node.Address) {
-				lease.holders = append(lease.holders, node)
-			}
+	if holders := wait.findPartialHolders(ctx, o.dialer); holders != nil {
+		lease.holders = holders
+		for _, node := range holders {
+			lease.addAddresses(node.Address)
 		}
 		if lease.requestLease(ctx, release.ManifestDigest); wait.findPartialHolders(ctx, o.dialer) != nil {
 			return nil
 		}
 	}
+	return wait.explainMissingHolder()
+}
+
+// explainMissingHolder returns the refusal of a rollback after a run that found no holder.
+func (w *holderWait) explainMissingHolder() error {
 	var silentNames []string
-	for index := range wait.snapshot.Nodes {
-		if node := &wait.snapshot.Nodes[index]; node.IsHolder(o.channel, release.ManifestDigest) {
+	for index := range w.snapshot.Nodes {
+		if node := &w.snapshot.Nodes[index]; node.IsHolder(w.channel, w.release.ManifestDigest) {
 			silentNames = append(silentNames, node.Name)
 		}
 	}
 	if len(silentNames) > 0 {
 		return fmt.Errorf("cannot roll back to release %q: none of the nodes that last held it (%s) confirms that it still does; "+
-			"repeat the command once one is reachable and ready", release.Name, fleetstatus.EscapeText(fleetstatus.JoinNames(silentNames, statusNameCount)))
+			"repeat the command once one is reachable and ready", w.release.Name, fleetstatus.EscapeText(fleetstatus.JoinNames(silentNames, statusNameCount)))
 	}
 	return fmt.Errorf("cannot roll back to release %q: no node is known to hold it among the origins and the servers of channel %q; "+
-		"`rackswarm releases` lists those that are held, and publish --stage distributes this one again", release.Name, o.channel)
+		"`rackswarm releases` lists those that are held, and publish --stage distributes this one again", w.release.Name, w.channel)
 }
 
 // confirmHeld follows the commit of a rollback to release, which pins it. Until a holder learned

@@ -3,12 +3,14 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
@@ -47,41 +49,66 @@ func (w *holderWait) waitForReread(ctx context.Context, trackers snapshotWatcher
 	})
 }
 
-// verifyRollbackCopies makes one holder of each needed variant of the release called name reread and pin it. It fails if no
-// holder confirms an intact copy. The checks around the commit report every other problem, so it succeeds if it cannot find the release or a holder.
-func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases holderLeases) error {
-	snapshot, err := o.fetchOptionalSnapshot(ctx)
-	if err != nil {
-		return nil //nolint:nilerr // as documented
-	}
-	snapshot = replaceStaleSnapshot(ctx, snapshot, o.trackers.GetSufficientSnapshot)
-	channel := snapshot.State.GetChannel(o.channel)
-	release, _ := o.findReleaseIn(ctx, channel, name) // nil after an error
-	if release == nil || isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) {
+// rollbackRereads tracks the rereads that precede the commit of one rollback.
+type rollbackRereads struct {
+	isVerified map[manifest.Digest]bool
+	pending    []*record.Release // the contents that the last checkVerified has found unverified
+	position   record.Position   // the retention position of the channel at that call
+
+	// The first checkVerified that has deferred the change sets these.
+	initial       record.Channel
+	startPosition record.Position // separates the records that initial includes from later ones
+	startTime     time.Time
+}
+
+// checkVerified returns errDeferred unless verifyRollbackCopies has succeeded for each of contents. channel is about to select them.
+func (r *rollbackRereads) checkVerified(channel *channelEdit, contents []*record.Release) error {
+	r.pending = slices.DeleteFunc(slices.Clone(contents), func(content *record.Release) bool { return r.isVerified[content.ManifestDigest] })
+	if len(r.pending) == 0 {
 		return nil
 	}
+	if r.position = getRetentionPosition(channel.Channel); r.isVerified == nil {
+		r.isVerified, r.initial, r.startPosition, r.startTime = map[manifest.Digest]bool{}, channel.Channel, channel.next.Position, time.Now()
+		r.startPosition.Sequence, r.startPosition.Nonce = r.startPosition.Sequence-1, math.MaxUint64
+	}
+	return errDeferred
+}
+
+// verifyRollbackCopies makes one holder of each of rereads.pending, which belong to the release called name, reread and pin it.
+// It fails unless a holder confirms an intact copy.
+func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, rereads *rollbackRereads, leases holderLeases) error {
 	defer o.progress.showStatus(func() string {
 		return fmt.Sprintf("Waiting for a holder to reread release %q (--skip-rehash omits this)", name)
 	})()
-	startTime, position := time.Now(), getRetentionPosition(channel)
-	for _, content := range snapshot.ListNeededContents(o.channel, release) {
-		wait := &holderWait{channel: o.channel, release: content, position: position, snapshot: snapshot}
+	snapshot := o.fetchCurrentSnapshot(ctx) // If it is nil, findIntactCopy waits for one.
+	for _, content := range rereads.pending {
+		wait := &holderWait{channel: o.channel, release: content, position: rereads.position, snapshot: snapshot}
 		if err := o.findIntactCopy(ctx, wait, leases.getLease(o.dialer, content.Variant)); err != nil {
 			return addVariantName(content.Variant, err)
 		}
+		rereads.isVerified[content.ManifestDigest] = true
 	}
 	// A long reread must not let the rollback replace a fix that was published after it.
-	if time.Since(startTime) > commandTimeout {
+	if time.Since(rereads.startTime) > commandTimeout {
 		head, err := o.trackers.GetHead(ctx)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
-		if later := findLaterRelease(channel, head.Newest.GetState().GetChannel(o.channel), snapshot.State.Position, name); later != nil {
+		if later := findLaterRelease(rereads.initial, head.Newest.GetState().GetChannel(o.channel), rereads.startPosition, name); later != nil {
 			return fmt.Errorf("%w: a later command selected release %q during the reread of release %q; repeat the rollback if it is still needed, "+
 				"with --skip-rehash to omit the reread", ErrUnchanged, later.Name, name)
 		}
 	}
 	return nil
+}
+
+// fetchCurrentSnapshot is fetchOptionalSnapshot with replaceStaleSnapshot. It returns nil after an error.
+func (o *Operator) fetchCurrentSnapshot(ctx context.Context) *fleetstatus.Snapshot {
+	first, err := o.fetchOptionalSnapshot(ctx)
+	if err != nil {
+		return nil
+	}
+	return replaceStaleSnapshot(ctx, first, o.trackers.GetSufficientSnapshot)
 }
 
 // replaceStaleSnapshot returns first if its tracker can commit a record. Otherwise first may lack
@@ -132,7 +159,7 @@ func isSelectedByPublication(initial, current record.Channel, release *record.Re
 
 // findIntactCopy asks the reachable holders to reread, origins first, until one is intact. It adds those that it asks to lease.
 func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *holderLease) error {
-	if !slices.ContainsFunc(wait.snapshot.ListChannelHolders(o.channel, wait.release.ManifestDigest), wait.hasCurrentReport) {
+	if wait.snapshot == nil || !slices.ContainsFunc(wait.snapshot.ListChannelHolders(o.channel, wait.release.ManifestDigest), wait.hasCurrentReport) {
 		if err := wait.run(ctx, o.trackers); err != nil {
 			return err
 		}
@@ -147,16 +174,22 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *
 	}
 	// Otherwise one rack that has just failed would use up the attempts.
 	rand.Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
-	holders, forwarderAddresses := slices.Concat(origins, servers), listForwarderAddresses(wait.snapshot)
+	forwarderAddresses := listForwarderAddresses(wait.snapshot)
 	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
-	hasIntactCopy, damagedCount := rereadUntilIntact(ctx, holders, func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
+	rereadCopy := func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
 		lease.addAddresses(holder.Address)
 		ctx, cancel := context.WithTimeout(ctx, computeRollbackRereadTimeout(wait.release.SizeBytes, len(forwarderAddresses)))
 		defer cancel()
 		return requestReread(holder, forwarderAddresses, newRereadSender(ctx, o.dialer, reread))
+	}
+	isVerified, holders, damagedCount := rereadUntilComplete(ctx, slices.Concat(origins, servers), rereadCopy, func() []*fleetstatus.NodeStatus {
+		return wait.findPartialHolders(ctx, o.dialer)
 	})
-	if hasIntactCopy || len(holders) == 0 || ctx.Err() != nil || damagedCount == len(holders) && wait.findPartialHolders(ctx, o.dialer) != nil {
+	if isVerified || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if len(holders) == 0 {
+		return wait.explainMissingHolder()
 	}
 	var names []string
 	for _, holder := range holders {
@@ -190,6 +223,24 @@ func listForwarderAddresses(snapshot *fleetstatus.Snapshot) (addresses []string)
 		otherMembers = slices.DeleteFunc(otherMembers, func(member string) bool { return member == tracker.Address || member == tracker.MemberAddress })
 	}
 	return append(addresses, otherMembers...)
+}
+
+// rereadUntilComplete is rereadUntilIntact, but also accepts the result of findPartialHolders once each of those nodes has been asked to reread.
+// Such a node may have a whole copy that the trackers have yet to list. asked are holders and those nodes.
+func rereadUntilComplete(ctx context.Context, holders []*fleetstatus.NodeStatus, reread func(context.Context, *fleetstatus.NodeStatus) (isIntact bool, err error),
+	findPartialHolders func() []*fleetstatus.NodeStatus,
+) (isVerified bool, asked []*fleetstatus.NodeStatus, damagedCount int) {
+	for {
+		hasIntactCopy, count := rereadUntilIntact(ctx, holders, reread)
+		if asked, damagedCount = append(asked, holders...), damagedCount+count; hasIntactCopy || damagedCount < len(asked) {
+			return hasIntactCopy, asked, damagedCount
+		}
+		partialHolders := findPartialHolders()
+		holders = slices.DeleteFunc(slices.Clone(partialHolders), func(node *fleetstatus.NodeStatus) bool { return slices.Contains(asked, node) })
+		if len(holders) == 0 {
+			return partialHolders != nil, asked, damagedCount
+		}
+	}
 }
 
 // rereadUntilIntact calls reread for maxAskedServerCount of holders at a time. It stops

@@ -157,3 +157,40 @@ func TestRollbackYieldsToACanaryAfterAnotherRollbackToItsTarget(t *testing.T) {
 	}))
 	require.True(t, isNamed(findLaterRelease(initial, model.getChannel(), startPosition, "v1"), "fix"))
 }
+
+func TestRollbackRereadsAHolderThatTheTrackersHaveYetToList(t *testing.T) {
+	unlisted := []*fleetstatus.NodeStatus{{}}
+	for _, isStillComplete := range []bool{false, true} {
+		isReread := false
+		isVerified, asked, damagedCount := rereadUntilComplete(t.Context(), nil, func(context.Context, *fleetstatus.NodeStatus) (bool, error) {
+			isReread = true
+			return false, nil
+		}, func() []*fleetstatus.NodeStatus {
+			if isReread && !isStillComplete {
+				return nil
+			}
+			return unlisted
+		})
+		require.Equal(t, isStillComplete, isVerified)
+		require.Equal(t, unlisted, asked)
+		require.Equal(t, 1, damagedCount)
+	}
+}
+
+func TestRollbackRereadsATargetThatWasActiveAtItsStart(t *testing.T) {
+	var model fleetModel
+	var rereads rollbackRereads
+	model.publishRelease(t, "v1", false)
+	checkVerified := func(contents ...*record.Release) error {
+		return model.applyChange(func(channel *channelEdit) error { return rereads.checkVerified(channel, contents) })
+	}
+	target := model.getChannel().Active
+	require.NoError(t, checkVerified())
+	model.publishRelease(t, "v2", false)
+	require.ErrorIs(t, checkVerified(target), errDeferred)
+	require.Nil(t, findLaterRelease(rereads.initial, model.getChannel(), rereads.startPosition, "v1"))
+	rereads.isVerified[target.ManifestDigest] = true
+	require.NoError(t, checkVerified(target))
+	model.publishRelease(t, "fix", false)
+	require.True(t, isNamed(findLaterRelease(rereads.initial, model.getChannel(), rereads.startPosition, "v1"), "fix"))
+}

@@ -30,6 +30,9 @@ const (
 // errConflict reports that another record has taken the position of a submitted one.
 var errConflict = errors.New("another command has committed a record first")
 
+// errDeferred is returned by a stateChange that its caller repeats after a step that may outlast commandTimeout. It is no refusal.
+var errDeferred = errors.New("the change awaits a preparatory step")
+
 // errVotersReplaced reports that a later record has completed a change of the voters.
 var errVotersReplaced = errors.New("another command has replaced the voters")
 
@@ -136,7 +139,7 @@ func (o *Operator) extendHistory(ctx context.Context, options trackerclient.Head
 		prepared, err := prepare(head)
 		if err != nil {
 			// The commit checks the parent of a new record. A refusal needs a current one.
-			if options.IsConfirmed {
+			if options.IsConfirmed || errors.Is(err, errDeferred) {
 				return nil, err
 			}
 			options.IsConfirmed = true

@@ -28,14 +28,10 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 			leases.endLeases(ctx)
 		}
 	}()
-	if !skipsRehash {
-		if err := o.verifyRollbackCopies(ctx, name, leases); err != nil {
-			return nil, err
-		}
-	}
+	var rereads rollbackRereads
 	heldPositions := map[string]map[string]record.Position{} // by variant, once a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
-	committed, err := o.changeRollout(ctx, func(channel *channelEdit) error {
+	edit := func(channel *channelEdit) error {
 		if isNeeded, err := checkNeeded(channel); !isNeeded {
 			channel.next.Action = record.ActionConfirm
 			return err
@@ -44,11 +40,20 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		if err != nil {
 			return err
 		}
+		var contents []*record.Release
+		if !isSameRelease(release, channel.Active) && !isSameRelease(release, channel.Staged) {
+			contents = o.listNeededContents(ctx, release)
+		}
+		if !skipsRehash {
+			if err := rereads.checkVerified(channel, contents); err != nil {
+				return err
+			}
+		}
 		// After a conflict, the other command may have displaced the release, or its content in another channel.
 		positions := listRetentionPositions(channel.next)
-		for _, content := range o.listNeededContents(ctx, release) {
+		for _, content := range contents {
 			lease := leases.getLease(o.dialer, content.Variant)
-			if isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) || !lease.isOutdated(heldPositions[content.Variant], positions) {
+			if !lease.isOutdated(heldPositions[content.Variant], positions) {
 				continue
 			}
 			if err := o.checkHeld(ctx, content, positions, lease); err != nil {
@@ -59,7 +64,13 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		}
 		channel.isLapsed = isLapsed
 		return channel.rollBackTo(*release, skipsRehash)
-	})
+	}
+	committed, err := o.changeRollout(ctx, edit)
+	for errors.Is(err, errDeferred) {
+		if err = o.verifyRollbackCopies(ctx, name, &rereads, leases); err == nil {
+			committed, err = o.changeRollout(ctx, edit)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

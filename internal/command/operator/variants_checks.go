@@ -61,7 +61,7 @@ func describeUnmatchedServers(snapshot *fleetstatus.Snapshot, channel string, va
 // listNeededContents is Snapshot.ListNeededContents, for a command that selects release.
 func (o *Operator) listNeededContents(ctx context.Context, release *record.Release) []*record.Release {
 	if release.HasVariants() {
-		if snapshot, err := o.fetchOptionalSnapshot(ctx); err == nil {
+		if snapshot := o.fetchCurrentSnapshot(ctx); snapshot != nil {
 			return snapshot.ListNeededContents(o.channel, release)
 		}
 	}
