@@ -99,8 +99,10 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 
 // restoreSuccess ends no halt of a rollout whose state the trackers have kept, since encoded may be of a discarded history.
 func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange) {
-	if staged := p.channel.Staged; staged != nil && (staged.Position == rollout.Position || staged.ContinuedPosition == rollout.Position) {
-		return // Only another history can have promoted it.
+	if !slices.ContainsFunc(append(listFallbacks(p.channel), p.channel.Active), func(release *record.Release) bool {
+		return release != nil && (release.Position == rollout.Position || release.ContinuedPosition == rollout.Position)
+	}) {
+		return // The record shows no such success, so another history may have promoted the release.
 	}
 	successor := rollout // A recovery moves the halt with the release.
 	if active := p.channel.Active; active != nil && active.ContinuedPosition == rollout.Position {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -160,19 +161,24 @@ func TestCopyOfADiscardedPromotionEndsNoFailureOfACanary(t *testing.T) {
 }
 
 func TestCopyOfADiscardedPromotionEndsNoFailureOfARestagedCanary(t *testing.T) {
-	countFailures := func(hasCopy bool) int {
+	first, earlier := newTestRelease("v1", 1), newTestRelease("v2", 2)
+	for name, selected := range map[string]record.Channel{
+		"staged again":       {Active: first, Staged: newTestRelease("v2", 4)},
+		"published again":    {Active: newTestRelease("v2", 4)},
+		"other staged":       {Active: first, Staged: newTestRelease("v3", 3)},
+		"earlier canary":     {Active: first, Staged: newTestRelease("v3", 3), EarlierCanaries: []record.EarlierCanary{{Release: *earlier}}},
+		"promoted, replaced": {Active: newTestRelease("v3", 3), PastRollouts: []record.PastRollout{{Release: *earlier}, {Release: *first, IsGood: true}}},
+	} {
 		fleet, servers := newMovedFleet()
-		earlier, staged := newTestRelease("v2", 2).Position, newTestRelease("v2", 4)
-		fleet.Channels["llm"] = record.Channel{Active: newTestRelease("v1", 1), Staged: staged}
+		fleet.Channels["llm"] = selected
 		var channel Channel
-		rollout := channel.addRollout(earlier, "v2")
+		rollout := channel.addRollout(earlier.Position, "v2")
 		rollout.PredatesCluster, rollout.Entries[servers[0].Name] = true, Entry{Phase: PhaseObserved, Cause: "crashed", IsCanary: true, Location: servers[0].Location}
-		if hasCopy {
-			servers[1].Report.FailureBackup = newSuccessBackup(t, earlier)
-		}
+		servers[1].Report.FailureBackup = newSuccessBackup(t, earlier.Position)
 		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
-		return len(state.ListFailures(fleet, "llm", staged.Position))
+		assert.Len(t, state.ListFailures(fleet, "llm", earlier.Position), 1, name)
+		if staged := selected.Staged; staged != nil && staged.Name == "v2" {
+			assert.Len(t, state.ListFailures(fleet, "llm", staged.Position), 1, name)
+		}
 	}
-	require.Equal(t, 1, countFailures(false))
-	knownissue.ExpectFailure(t, "the success of a discarded promotion erases the crash of a release that was staged again", countFailures(true) == 0)
 }
