@@ -8,6 +8,6 @@
 
 **Fix.** That change is undone: the count stays as it was at the start of the halt.
 
-**Cost.** [A tolerated failure prolongs a halt](tolerated-failure-prolonged-a-halt.md) again, which spreads no release.
+**Cost.** None, since the halt [marks the failures that have caused it](tolerated-failure-prolonged-a-halt.md).
 
 **Test.** `TestEndOfALaterFailureEndsNoHalt`.

@@ -1,11 +1,13 @@
-# Short-lived servers with one name prolong a bake (open)
+# Short-lived servers with one name prolonged a bake
 
 **Found by.** A model, as an independent tester, with real processes.
 
-**Symptom.** A step's only added server is replaced again and again under one name, each time before a bake has passed. The step never ends.
+**Symptom.** A step's only added server was replaced again and again under one name, each time before a bake had passed. The step never ended.
 
-**Cause.** The limit on replacements counts entries, and one name has one entry.
+**Cause.** The limit on replacements counted entries, and one name has one entry.
 
-**Fix.** None was attempted. The entry would have to count its exits, without letting a few restarts of an agent end the bake.
+**Fix.** `Entry.ReplacementCount` counts each return with an empty disk after a clean exit, and the limit includes it. A restart with the same disk is no replacement, and a crash remains a failure.
 
-**Test.** The expected failure `TestShortLivedServersWithOneNameProlongNoBake`.
+**Cost.** One stored field. As with different names, the bake can end although none of the added servers has lived that long.
+
+**Tests.** `TestShortLivedServersWithOneNameProlongNoBake` and `TestRestartsWithOneDiskEndNoBake`.

@@ -8,7 +8,6 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestUncordonOfARetiredServerFailsNoPlan(t *testing.T) {
@@ -92,6 +91,25 @@ func TestPowerOffUnderACordonFailsNoPlanWithAToleratedFailure(t *testing.T) {
 }
 
 func TestEmptyDiskUnderACordonFailsNoPlanWithAToleratedFailure(t *testing.T) {
-	knownissue.ExpectFailure(t, "a cordoned server that returns with an empty disk no longer offsets a tolerated failure",
-		findResultAfterMaintenance(t, (*server).restartWithEmptyDisk) == rollout.ResultRolledBack)
+	require.Equal(t, rollout.ResultSucceeded, findResultAfterMaintenance(t, (*server).restartWithEmptyDisk))
+}
+
+func TestRemovalUnderACordonFailsNoPlanWithAToleratedFailure(t *testing.T) {
+	require.Equal(t, rollout.ResultSucceeded, findResultAfterMaintenance(t, func(cordoned *server) {
+		cordoned.removeFromFleet()
+		cordoned.world.schedule(time.Minute, func() { cordoned.world.addServer("r0", 2, nil) })
+	}))
+}
+
+func TestCordonedFailureOffsetsNoOtherFailure(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 2, 3), newRackPlan()
+	plan.MaxFailureCount, plan.BakeDuration = 2, 5*time.Minute
+	w.deployUntilBaking(plan)
+	w.servers[0].servedName = ""
+	w.runFor(5 * time.Second)
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.servers[0].restartWithEmptyDisk()
+	w.runFor(5 * time.Second)
+	w.servers[1].servedName = ""
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
 }

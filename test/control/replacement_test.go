@@ -8,7 +8,6 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // runShortLivedServers starts 12 ephemeral servers in rack r1, one every 15 s, and stops each after lifetime.
@@ -191,49 +190,92 @@ func TestScaleInOfJoinedServersFailsNoPlan(t *testing.T) {
 }
 
 func TestToleratedFailureDuringAHaltDoesNotProlongIt(t *testing.T) {
-	w := newWorld(t, 1, nil, 4, 1, 2)
+	runWithTrackerFaults(t, []int{4, 1, 2}, func(t *testing.T, w *world, injectFault func()) {
+		t.Helper()
+		w.haltSecondStep()
+		w.servers[0].servedName = ""
+		w.runFor(5 * time.Second)
+		injectFault()
+		w.runFor(20 * time.Second)
+		w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
+		w.requireCommit(record.ActionRetryHook, retryHooks)
+		require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+		require.Equal(t, []string{"r0-0"}, w.listFailedNames("v2"))
+	})
+}
+
+// haltSecondStep halts a plan that tolerates three failures, on the only server of its second step.
+func (w *world) haltSecondStep() {
 	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r1-0"}
 	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}, {{Rack: "r1"}}}, BakeDuration: 5 * time.Second, MaxFailureCount: 3}))
 	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
-	w.servers[0].servedName = ""
-	w.runFor(5 * time.Second)
-	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
-	w.requireCommit(record.ActionRetryHook, retryHooks)
-	w.runFor(quiescenceTime)
-	require.Equal(t, []string{"r0-0"}, w.listFailedNames("v2"))
-	isHalted := w.findRollout("v2").IsHalted()
-	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
-	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
-	knownissue.ExpectFailure(t, "a tolerated failure keeps a halt whose first failure has ended", isHalted)
 }
 
 func TestEndOfALaterFailureEndsNoHalt(t *testing.T) {
-	w := newWorld(t, 1, nil, 2, 1, 2)
-	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r1-0"}
-	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}, {{Rack: "r1"}}}, BakeDuration: 5 * time.Second, MaxFailureCount: 3}))
+	runWithTrackerFaults(t, []int{2, 1, 2}, func(t *testing.T, w *world, injectFault func()) {
+		t.Helper()
+		w.haltSecondStep()
+		w.addServer("r1", 1, nil)
+		w.addServer("r1", 2, nil)
+		w.runFor(30 * time.Second)
+		w.servers[0].servedName = ""
+		w.waitUntil("the second failure", func() bool { return len(w.listFailedNames("v2")) == 2 })
+		w.runFor(time.Second)
+		injectFault()
+		w.runFor(20 * time.Second)
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		w.runFor(time.Minute)
+		require.True(t, w.findRollout("v2").IsHalted())
+		require.Equal(t, "v1", w.findServer("r2-0").servedName)
+	})
+}
+
+func TestFailedRetryOfAnInheritedFailureEndsNoHalt(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 2)
+	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
+	w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-0"}))
+	w.runFor(time.Minute)
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: newRackPlan().Steps, BakeDuration: 5 * time.Second, MaxFailureCount: 1}))
 	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
-	w.addServer("r1", 1, nil)
-	w.addServer("r1", 2, nil)
-	w.runFor(30 * time.Second)
-	w.servers[0].servedName = ""
-	w.waitUntil("the second failure", func() bool { return len(w.listFailedNames("v2")) == 2 })
-	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.addServer("r0", 1, nil)
+	w.runFor(10 * time.Second)
+	w.requireCommit(record.ActionRetryHook, retryHooks)
 	w.runFor(time.Minute)
 	require.True(t, w.findRollout("v2").IsHalted())
-	require.Equal(t, "v1", w.findServer("r2-0").servedName)
+	require.Equal(t, []string{"r0-0"}, w.listAttemptedNames("v2"))
 }
 
 func TestShortLivedServersWithOneNameProlongNoBake(t *testing.T) {
+	for _, reusesFirstName := range []bool{false, true} {
+		w := newWorld(t, 1, nil, 1, 1)
+		w.makeEphemeral(defaultExpireAfter)
+		w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second})
+		w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
+		added := w.servers[1]
+		if !reusesFirstName {
+			added.stopProcess()
+			added = w.addServer("r1", 1, nil)
+			added.isEphemeral = true
+		}
+		for index := range 20 {
+			if w.runFor(15 * time.Second); index < 2 {
+				require.Equal(t, rollout.ResultNone, w.findRollout("v2").Result, "the step waits for two replacements")
+			}
+			added.restartCleanly(time.Second, true)
+		}
+		require.Equal(t, rollout.ResultSucceeded, w.findRollout("v2").Result, "first name: %t", reusesFirstName)
+	}
+}
+
+func TestRestartsWithOneDiskEndNoBake(t *testing.T) {
 	w := newWorld(t, 1, nil, 1, 1)
 	w.makeEphemeral(defaultExpireAfter)
 	w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 20 * time.Second})
 	w.waitUntil("the last bake", func() bool { return w.findRollout("v2").StepIndex == 1 && w.findRollout("v2").IsBaking })
-	w.servers[1].stopProcess()
-	added := w.addServer("r1", 1, nil)
-	added.isEphemeral = true
-	for range 20 {
+	for index := range 10 {
 		w.runFor(15 * time.Second)
-		added.restartCleanly(time.Second, true)
+		w.servers[1].restartCleanly(time.Second, index == 0)
 	}
-	knownissue.ExpectFailure(t, "replacements that reuse one name count as one, and prolong the bake", w.findRollout("v2").Result == rollout.ResultNone)
+	require.Equal(t, rollout.ResultNone, w.findRollout("v2").Result)
+	w.requireSuccess("v2")
 }

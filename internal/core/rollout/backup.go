@@ -126,9 +126,13 @@ func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange
 
 func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange) {
 	p.restoreReachedStep(rollout, int(encoded.GetStepIndex()))
-	rollout.HaltingCount = cmp.Or(rollout.HaltingCount, min(int(encoded.GetHaltingCount()), len(encoded.GetEntries())))
+	hasOwnHalt := rollout.keepsHalt(p.listFailures(p.fleet, p.name, rollout))
+	var halting []Failure
 	for _, encodedEntry := range encoded.GetEntries() {
 		name, entry := encodedEntry.GetNodeName(), decodeEntry(encodedEntry)
+		if entry.IsHalting {
+			halting, entry.IsHalting = append(halting, Failure{NodeName: name}), false
+		}
 		if entry.Presence != PresenceLost || entry.Cause != "" {
 			if entry.Cause = restoredCause; entry.Phase == PhaseGranted && !entry.IsRetry {
 				entry = revokeGrant(entry)
@@ -137,6 +141,9 @@ func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange
 		if known := (Failure{Entry: p.getEffectiveEntry(rollout, name)}); !known.IsDefinite() && entry.Phase >= PhaseGranted && entry.Phase <= PhaseFailed {
 			rollout.Entries[name] = entry
 		}
+	}
+	if !hasOwnHalt && encoded.GetHaltingCount() > 0 {
+		p.markHalting(rollout, halting)
 	}
 }
 
@@ -203,7 +210,10 @@ func (p *pass) needsFailureBackup(rollout *Rollout) bool {
 func (p *pass) backUpFailures(backup *trackerpb.FailureBackup, rollout *Rollout) {
 	const maxOverhead = 96 // of the positions, the length prefixes and a larger epoch
 	encoded := &trackerpb.RolloutChange{Position: record.EncodeOptionalPosition(rollout.Position), StepIndex: uint32(rollout.StepIndex), HaltingCount: uint32(rollout.HaltingCount)}
-	for _, failure := range p.listFailures(p.fleet, p.name, rollout) {
+	failures := p.listFailures(p.fleet, p.name, rollout)
+	isHalting := func(failure Failure) bool { return failure.IsHalting }
+	halting := slices.DeleteFunc(slices.Clone(failures), func(failure Failure) bool { return !isHalting(failure) })
+	for _, failure := range append(halting, slices.DeleteFunc(failures, isHalting)...) {
 		if !failure.IsDefinite() || !p.needsFailureBackup(rollout) {
 			continue
 		}

@@ -96,6 +96,7 @@ func encodeEntry(nodeName string, entry Entry) *trackerpb.RolloutEntry {
 		Cause: entry.Cause, RecordPosition: record.EncodeOptionalPosition(entry.RecordPosition), RevokedRetryPosition: record.EncodeOptionalPosition(entry.RevokedRetryPosition),
 		IsCanary: entry.IsCanary, IsLate: entry.IsLate, HasJoined: entry.HasJoined, IsExempt: entry.IsExempt, IsRetry: entry.IsRetry,
 		IsSelfGranted: entry.IsSelfGranted, HadRelease: entry.HadRelease, HasSwitched: entry.HasSwitched, HasLostDisk: entry.HasLostDisk, Labels: string(entry.Labels),
+		IsHalting: entry.IsHalting, ReplacementCount: uint32(entry.ReplacementCount),
 	}
 }
 
@@ -105,7 +106,7 @@ func decodeEntry(encoded *trackerpb.RolloutEntry) Entry {
 		Cause: encoded.GetCause(), RecordPosition: record.DecodePosition(encoded.GetRecordPosition()), RevokedRetryPosition: record.DecodePosition(encoded.GetRevokedRetryPosition()),
 		IsCanary: encoded.GetIsCanary(), IsLate: encoded.GetIsLate(), HasJoined: encoded.GetHasJoined(), IsExempt: encoded.GetIsExempt(), IsRetry: encoded.GetIsRetry(),
 		IsSelfGranted: encoded.GetIsSelfGranted(), HadRelease: encoded.GetHadRelease(), HasSwitched: encoded.GetHasSwitched(), HasLostDisk: encoded.GetHasLostDisk(),
-		Labels: topology.Labels(encoded.GetLabels()),
+		Labels: topology.Labels(encoded.GetLabels()), IsHalting: encoded.GetIsHalting(), ReplacementCount: int(encoded.GetReplacementCount()),
 	}
 }
 

@@ -131,7 +131,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	}
 	entry = p.applyFailures(rollout, server, applyActivationProgress(rollout, server, p.applyUngrantedActivation(rollout, server, entry)))
 	if server.IsReachable {
-		entry = p.applySuccess(rollout, server, entry)
+		entry = p.applySuccess(rollout, server, p.countReplacement(rollout, server, entry))
 	} else if entry.Phase == PhaseGranted && server.Report.RunningPosition == rollout.Position && server.Report.IsHealthy() && server.HasDeparted {
 		entry.Phase = PhaseObserved // The report of the result has directly preceded the exit.
 	}
@@ -154,6 +154,15 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 		entry.Presence = PresenceLost
 	case server.isAbsent():
 		entry.Presence = max(entry.Presence, PresenceSilent)
+	}
+	return entry
+}
+
+// countReplacement returns entry with a new server that has taken the name. After a crash, applyFailures has given entry a Cause.
+func (p *pass) countReplacement(rollout *Rollout, server *Server, entry Entry) Entry {
+	if entry.Phase == PhaseObserved && entry.Cause == "" && entry.HasSwitched && server.Report.RunningName == "" && server.FollowsCleanExit &&
+		!p.fleet.IsCordoned(server.Name) && p.isInRunningPlan(p.channel, rollout.Position) {
+		entry.ReplacementCount, entry.HasSwitched = entry.ReplacementCount+1, false
 	}
 	return entry
 }

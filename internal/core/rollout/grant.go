@@ -97,7 +97,7 @@ func (p *pass) grantActivation(rollout *Rollout, server *Server) {
 	}
 	if isRetryRequested(p.channel, server.Member, previous) {
 		entry.Cause, entry.RecordPosition, entry.IsRetry = previous.Cause, p.channel.FindHookRetry(server.Member), true
-		entry.IsCanary = entry.IsCanary || previous.IsCanary
+		entry.IsCanary, entry.IsHalting = entry.IsCanary || previous.IsCanary, previous.IsHalting
 	} else if entry.Phase == PhaseFailed && server.Report.IsRetryAfterRepair {
 		entry.IsRetry = true // Its Cause, and so any halt, stands until the hook succeeds.
 	}

@@ -93,7 +93,7 @@ func (p *pass) updateHalts() {
 			continue
 		}
 		failures := slices.DeleteFunc(p.listFailures(p.fleet, p.name, rollout), func(failure Failure) bool { return p.awaitsStep(rollout, failure) })
-		if len(failures) < rollout.HaltingCount {
+		if !rollout.keepsHalt(failures) {
 			rollout.HaltingCount = 0
 		}
 		if len(failures) > 0 {
@@ -142,8 +142,28 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 		rollout.Halt = halt
 	}
 	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone && rollout.HaltingCount == 0 {
-		rollout.HaltingCount = len(failures)
+		p.markHalting(rollout, failures)
 	}
+}
+
+// keepsHalt reports whether failures has every failure that has halted r.
+func (r *Rollout) keepsHalt(failures []Failure) bool {
+	return r.HaltingCount > 0 && countFunc(failures, func(failure Failure) bool { return failure.IsHalting }) >= r.HaltingCount
+}
+
+// markHalting makes failures, and no others, those that have halted rollout.
+func (c Channel) markHalting(rollout *Rollout, failures []Failure) {
+	isHalting := map[string]bool{}
+	for _, failure := range failures {
+		isHalting[failure.NodeName] = true
+	}
+	for _, source := range c.listSources(rollout) {
+		for name, entry := range source.Entries {
+			entry.IsHalting = isHalting[name]
+			source.Entries[name] = entry
+		}
+	}
+	rollout.HaltingCount = len(isHalting)
 }
 
 // exceedsFleetLimit reports whether failures stop a rollout without a plan in every rack.
@@ -169,7 +189,7 @@ func (p *pass) exceedsFleetLimit(rollout *Rollout, failures []Failure) bool {
 // most of its current step, or of the servers that this step adds to the earlier ones.
 func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 	plan := p.channel.GetPlan()
-	if len(failures) > rollout.ToleratedCount || rollout.HaltingCount > 0 && len(failures) >= rollout.HaltingCount {
+	if len(failures) > rollout.ToleratedCount || rollout.keepsHalt(failures) {
 		return true
 	}
 	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.
@@ -184,7 +204,7 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 		members[failure.NodeName] = failure.toMember(failure.NodeName)
 	}
 	for _, server := range p.servers {
-		if _, isCounted := members[server.Name]; isCounted || !p.fleet.IsCordoned(server.Name) {
+		if _, isCounted := members[server.Name]; isCounted || !p.fleet.IsCordoned(server.Name) || p.hasLostActivation(rollout, server.Name) {
 			members[server.Name] = server.Member
 		}
 	}
@@ -198,6 +218,12 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 	}
 	return hasMostlyFailed(func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) }) ||
 		rollout.Result == ResultNone && hasMostlyFailed(func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex })
+}
+
+// hasLostActivation reports whether the server has activated the release of rollout without a failure, and has yet to repeat that after a loss of its disk.
+func (p *pass) hasLostActivation(rollout *Rollout, nodeName string) bool {
+	entry := rollout.Entries[nodeName]
+	return p.LoadedPositions[nodeName] == rollout.Position && entry.Phase <= PhaseGranted && !entry.isFailure()
 }
 
 // updateToleratedCount applies the percentage of the plan to the highest number of servers so far.

@@ -8,6 +8,7 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 	cause := p.findRemovalCause(nodeName)
 	mayRun := mayRunAfter(cause)
 	hasLeftCleanly := entry.Presence == PresenceDeparted || cause == membership.RemovalDeparted && entry.Phase == PhaseObserved
+	isRetiredUnderCordon := !mayRun && (entry.Phase == PhaseAbsent && entry.HasSwitched || p.isObservedUnderCordon(nodeName, entry))
 	switch {
 	case cause == membership.RemovalUnknown && p.input.ListeningTime < SilenceTimeout: // A new leader may lack the name.
 		p.lacksServers = p.lacksServers || entry.isMonitored() && !entry.IsExempt && entry.Presence == PresenceReporting
@@ -18,10 +19,10 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 		entry.Presence = PresenceReporting
 	case entry.Phase == PhaseGranted && cause == membership.RemovalDeparted && p.isTrusted(rollout):
 		return Entry{}
-	case entry.Phase == PhaseObserved && hasLeftCleanly && p.isInRunningPlan(p.channel, rollout.Position):
-		entry.Presence, entry.HadRelease = PresenceDeparted, false // It still counts among the servers of its step.
+	case (entry.Phase == PhaseObserved && hasLeftCleanly || isRetiredUnderCordon) && p.isInRunningPlan(p.channel, rollout.Position):
+		entry.Phase, entry.Presence, entry.HadRelease = PhaseObserved, PresenceDeparted, false // It still counts among the servers of its step.
 	case !hasLeftCleanly && p.isObservedUnderCordon(nodeName, entry):
-		entry.Phase = PhaseAbsent
+		entry.Phase, entry.HasSwitched = PhaseAbsent, true
 	case entry.isMonitored() && !hasLeftCleanly:
 		if entry.Presence = max(entry.Presence, PresenceSilent); cause == membership.RemovalRequested || p.input.ListeningTime >= LossTimeout {
 			entry.Presence = PresenceLost

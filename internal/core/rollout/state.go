@@ -76,6 +76,10 @@ type Entry struct {
 	// HadRelease is set if the server has had a release since its grant and its last clean exit, and HasSwitched once it
 	// has reported the switch. They reveal a lost disk. In PhaseAbsent, HasSwitched marks a server that went down under a cordon.
 	HadRelease, HasSwitched bool
+	// ReplacementCount is the number of servers with an empty disk that have taken the name after a clean exit during a plan. Each resets HasSwitched.
+	ReplacementCount int
+	// IsHalting is set if the failure is one of Rollout.HaltingCount. It has no meaning while that is 0.
+	IsHalting bool
 	// HasLostDisk is set in PhaseUnknown if the server has reported an empty disk to a rollout that LacksHistory.
 	HasLostDisk bool
 	// Labels lets a removed server count in its step. It is empty once the server can fail no plan.
@@ -90,6 +94,21 @@ func (e Entry) toMember(nodeName string) topology.Member {
 
 // isReplacement reports whether the server may replace one that has left its step.
 func (e Entry) isReplacement() bool { return e.IsLate || e.HasJoined }
+
+// countDepartedReplacements returns the number of late servers that have left under the name of e. The first server of a name is late only with IsLate.
+func (e Entry) countDepartedReplacements() int {
+	count := e.ReplacementCount
+	if e.Presence == PresenceDeparted {
+		count++
+	}
+	if !e.IsLate {
+		count--
+	}
+	return max(count, 0)
+}
+
+// isLateForBake reports whether the bake may end without the server. The first replacement under a name repeats the bake of that name.
+func (e Entry) isLateForBake() bool { return e.IsLate || e.ReplacementCount > 1 }
 
 // hasGrant reports whether the controller permits the server to activate.
 func (e Entry) hasGrant() bool { return e.Phase == PhaseGranted && !e.IsSelfGranted }
@@ -132,7 +151,7 @@ type Rollout struct {
 	MissingCount int
 	// ToleratedCount is the limit of failures of its plan. It outlasts the plan, and a scale-in does not lower it.
 	ToleratedCount int
-	// HaltingCount is the number of failures that has halted the plan, until fewer remain. So no change of its servers ends that halt.
+	// HaltingCount is the number of failures that has halted the plan, until one of those ends. So no change of its servers ends that halt.
 	HaltingCount int
 	// Halt applies to every rack. RackHalts omits HaltNone.
 	Halt      Halt

@@ -73,7 +73,7 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		if plan.IsInStep(server.Member, rollout.StepIndex) {
 			own = &counts
 		}
-		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking
+		isLate := entry.isLateForBake() || entry.Phase <= PhaseUnknown && rollout.IsBaking
 		switch {
 		case hasPlan && entry.isFailure():
 			own.absent++
@@ -128,24 +128,23 @@ func (p *pass) expectsAddedServer(rollout *Rollout, plan *record.Plan) bool {
 	}
 	originalCount, departedReplacementCount := 0, 0
 	for name, entry := range rollout.Entries {
-		switch {
-		case !isAdded(entry.toMember(name)):
-		case !entry.IsLate:
+		if !isAdded(entry.toMember(name)) {
+			continue
+		}
+		if departedReplacementCount += entry.countDepartedReplacements(); !entry.IsLate {
 			originalCount++
-		case entry.Presence == PresenceDeparted:
-			departedReplacementCount++
 		}
 	}
 	expectsReplacements := departedReplacementCount <= max(originalCount, 1)
 	for name, entry := range rollout.Entries { // A new leader lacks p.leftServers.
 		if entry.Presence == PresenceDeparted && p.byName[name] == nil && p.input.ListeningTime < LossTimeout &&
-			isAdded(entry.toMember(name)) && (expectsReplacements || !entry.IsLate) {
+			isAdded(entry.toMember(name)) && (expectsReplacements || !entry.isLateForBake()) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(slices.Concat(p.servers, p.leftServers), func(server *Server) bool {
 		entry := p.getEffectiveEntry(rollout, server.Name)
-		if isNew := entry.Phase == 0 && p.mayHaveJoined(server); isNew && server.HasLeft || (isNew || entry.IsLate) && !expectsReplacements {
+		if isNew := entry.Phase == 0 && p.mayHaveJoined(server); isNew && server.HasLeft || (isNew || entry.isLateForBake()) && !expectsReplacements {
 			return false
 		}
 		return isAdded(server.Member) && !p.hasLeftBeforeRollout(server) && !entry.isFailure() && entry.Phase != PhaseExcused && !server.hasPassed(rollout.Position)

@@ -210,6 +210,9 @@ type RolloutEntry struct {
 	HasLostDisk    bool               `protobuf:"varint,16,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
 	Labels         string             `protobuf:"bytes,17,opt,name=labels,proto3" json:"labels,omitempty"`
 	HasJoined      bool               `protobuf:"varint,18,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
+	// The failure is one of RolloutChange.halting_count.
+	IsHalting        bool   `protobuf:"varint,19,opt,name=is_halting,json=isHalting,proto3" json:"is_halting,omitempty"`
+	ReplacementCount uint32 `protobuf:"varint,20,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
 	// record_position of a retry that has ended without a result.
 	RevokedRetryPosition *recordpb.Position `protobuf:"bytes,30,opt,name=revoked_retry_position,json=revokedRetryPosition,proto3" json:"revoked_retry_position,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -363,6 +366,20 @@ func (x *RolloutEntry) GetHasJoined() bool {
 		return x.HasJoined
 	}
 	return false
+}
+
+func (x *RolloutEntry) GetIsHalting() bool {
+	if x != nil {
+		return x.IsHalting
+	}
+	return false
+}
+
+func (x *RolloutEntry) GetReplacementCount() uint32 {
+	if x != nil {
+		return x.ReplacementCount
+	}
+	return 0
 }
 
 func (x *RolloutEntry) GetRevokedRetryPosition() *recordpb.Position {
@@ -1140,7 +1157,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xf3\x04\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xbf\x05\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
@@ -1161,7 +1178,10 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\rhas_lost_disk\x18\x10 \x01(\bR\vhasLostDisk\x12\x16\n" +
 	"\x06labels\x18\x11 \x01(\tR\x06labels\x12\x1d\n" +
 	"\n" +
-	"has_joined\x18\x12 \x01(\bR\thasJoined\x12S\n" +
+	"has_joined\x18\x12 \x01(\bR\thasJoined\x12\x1d\n" +
+	"\n" +
+	"is_halting\x18\x13 \x01(\bR\tisHalting\x12+\n" +
+	"\x11replacement_count\x18\x14 \x01(\rR\x10replacementCount\x12S\n" +
 	"\x16revoked_retry_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x14revokedRetryPositionJ\x04\b\f\x10\r\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
