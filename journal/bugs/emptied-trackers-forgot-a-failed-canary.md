@@ -6,10 +6,8 @@
 
 **Cause.** The servers' copy had only the failures behind a halt of an unfinished rollout. One failed canary sets none, and a rollback finishes its plan.
 
-**Fix.** The copy also has the failures of the staged release, and of a plan whose rollback is active.
+**Fix.** The copy also has the failures of the staged release, and of a plan whose rollback is active. After another command has replaced a release without a success, it keeps four of its failures, for the last eight such releases. Trackers restore their rollouts, unless the earlier cluster has selected the release again: the copy is then outdated, and would roll back a good plan.
 
-**Cost.** Every server writes its history when those failures change.
+**Cost.** Every server writes its history when those failures change, and its reports keep up to about 2 KiB of them. One failure refuses a release, so the limit of four matters only after a `cordon` or a `retry-hook` for exactly those servers.
 
-**Open.** Once another command has replaced the release or that rollback, its failures leave the copy. If the failed servers then leave and the trackers lose their disks, the release can be selected again without `retry-hook`. A fix must restore rollouts that the record no longer selects, and fit them into the copy's 4 KiB. It was not attempted.
-
-**Tests.** `TestFailureOfARemovedServerOutlastsEmptiedTrackersWithoutAHalt`. Expected failure: `TestFailureOfAReplacedReleaseOutlastsEmptiedTrackers`.
+**Tests.** `TestFailureOfARemovedServerOutlastsEmptiedTrackersWithoutAHalt`, `TestFailureOfAReplacedReleaseOutlastsEmptiedTrackers`, `TestFailureOfAReplacedReleaseOutlastsAClearHaltOfAnother`, `TestOutdatedFailureOfAReplacedReleaseFailsNoLaterPlan` and `TestFailureBackupLimitsTheFailuresOfReplacedReleases`.

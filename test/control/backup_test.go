@@ -10,7 +10,6 @@ import (
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // findAttemptsAfterLostDisks halts v2, restarts the trackers with disks and the failed servers with empty ones, and returns the other servers that then switch to v2.
@@ -152,11 +151,61 @@ func TestFailureOfARemovedServerOutlastsEmptiedTrackersWithoutAHalt(t *testing.T
 	}
 }
 
-func TestFailureOfAReplacedReleaseOutlastsEmptiedTrackers(t *testing.T) {
-	w := newWorld(t, 1, nil, 3, 2)
+// replaceFailedRelease lets v2 fail on r0-0, as a canary or in a plan, and then replaces it by v3.
+func (w *world) replaceFailedRelease(isCanary bool) {
 	w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
+	if isCanary {
+		w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-0"}))
+		w.runFor(time.Minute)
+		w.requireCommit(record.ActionStage, w.stageRelease("v3", record.Selector{Server: "r0-0"}))
+		return
+	}
 	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newRackPlan()))
-	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+	require.Equal(w.t, rollout.ResultRolledBack, w.waitForResult("v2"))
 	w.requireCommit(record.ActionPublish, w.publishRelease("v3"))
-	knownissue.ExpectFailure(t, "no copy has the failures of a replaced release", len(w.listFailedNamesAfterEmptiedTrackers()) == 0)
+}
+
+func TestFailureOfAReplacedReleaseOutlastsEmptiedTrackers(t *testing.T) {
+	for _, isCanary := range []bool{false, true} {
+		w := newWorld(t, 1, nil, 3, 2)
+		w.replaceFailedRelease(isCanary)
+		require.Equal(t, []string{"r0-0"}, w.listFailedNamesAfterEmptiedTrackers(), "canary: %t", isCanary)
+		w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-1"}))
+		w.runFor(time.Second)
+		require.Equal(t, []string{"r0-0"}, w.listFailedNames("v2"), "canary: %t", isCanary)
+	}
+}
+
+func TestFailureOfAReplacedReleaseOutlastsAClearHaltOfAnother(t *testing.T) {
+	runWithTrackerFaults(t, []int{3, 2}, func(t *testing.T, w *world, injectFault func()) {
+		t.Helper()
+		w.replaceFailedRelease(false)
+		w.requireSuccess("v3")
+		w.requireCommit(record.ActionClearHalt, w.clearHalt)
+		w.runFor(time.Second)
+		injectFault()
+		w.runFor(quiescenceTime)
+		require.Equal(t, []string{"r0-0"}, w.listFailedNames("v2"))
+	})
+}
+
+func TestOutdatedFailureOfAReplacedReleaseFailsNoLaterPlan(t *testing.T) {
+	w := newWorld(t, 1, nil, 3, 2)
+	outdated := w.findServer("r1-1")
+	w.replaceFailedRelease(false)
+	w.requireSuccess("v3")
+	hideFromTrackers(outdated)
+	clear(w.defects)
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newRackPlan()))
+	w.requireSuccess("v2")
+	hideFromTrackers(w.servers[:4]...)
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	outdated.startProcess()
+	w.runFor(2 * rollout.LossTimeout)
+	for _, each := range w.servers[:4] {
+		each.startProcess()
+	}
+	w.requireSuccess("v2")
+	require.Empty(t, w.listFailedNames("v2"))
 }

@@ -11,7 +11,6 @@ import (
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // haltPlan deploys v2 until its hook has failed on r0-0, and then repairs that hook.
@@ -63,32 +62,73 @@ func TestCrashedHookIsRepeatedBesideADownServerAfterTheTrackersAreEmptied(t *tes
 	require.Equal(t, "v1", w.servers[1].servedName)
 }
 
-// findResultAfterNewServer empties the trackers during a halt. They hear only a new server for delay, and then those with a copy of the halt.
-func findResultAfterNewServer(t *testing.T, delay time.Duration) rollout.Result {
-	t.Helper()
+func TestNewServerEndsNoHaltBeforeTheOthersReconnect(t *testing.T) {
 	w := newWorld(t, 1, nil, 4)
 	w.publishAndSettle("v2", defect{kind: defectFailsHook})
 	clear(w.defects)
 	hideFromTrackers(w.servers...)
 	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
 	w.addServer("r0", 9, nil)
-	w.runFor(delay)
+	w.runFor(30 * time.Second)
 	for _, each := range w.servers[:4] {
 		if each.servedName == "v1" {
 			each.startProcess()
 		}
 	}
 	w.runFor(quiescenceTime)
-	return w.findRollout("v2").Result
-}
-
-func TestNewServerEndsNoHaltBeforeTheOthersReconnect(t *testing.T) {
-	require.Equal(t, rollout.ResultNone, findResultAfterNewServer(t, 30*time.Second))
+	require.Equal(t, rollout.ResultNone, w.findRollout("v2").Result)
 }
 
 func TestNewServerEndsNoHaltOfServersThatAreCutOff(t *testing.T) {
-	knownissue.ExpectFailure(t, "emptied trackers that hear only a new server for a minute let a halted release succeed",
-		findResultAfterNewServer(t, 2*rollout.LossTimeout) == rollout.ResultSucceeded)
+	plan := record.Plan{Steps: []record.Step{{{Server: "r0-0"}, {Server: "r0-9"}}}, BakeDuration: 10 * time.Second}
+	for name, startRollout := range map[string]func(*world){
+		"publication": func(w *world) { w.publishAndSettle("v2", defect{kind: defectFailsHook}) },
+		"failed hook in a plan": func(w *world) {
+			w.defects["v2"] = defect{kind: defectFailsHook}
+			w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+		},
+		"crash in a plan": func(w *world) {
+			w.defects["v2"] = defect{kind: defectCrashesOnce, delay: time.Second}
+			w.requireCommit(record.ActionDeploy, w.deployRelease("v2", plan))
+		},
+		"promoted canary": func(w *world) {
+			w.defects["v2"] = defect{kind: defectFailsHook}
+			w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-0"}))
+			w.runFor(time.Minute)
+			w.requireCommit(record.ActionActivate, w.promoteStaged)
+		},
+	} {
+		for action, endHalt := range map[record.Action]func(*world, *edit){
+			record.ActionRetryHook: func(_ *world, next *edit) { retryHooks(next) }, record.ActionClearHalt: (*world).clearHalt,
+		} {
+			t.Run(name+", "+string(action), func(t *testing.T) {
+				w := newWorld(t, 1, nil, 4)
+				startRollout(w)
+				w.runFor(time.Minute)
+				failedNames := w.listFailedNames("v2")
+				clear(w.defects)
+				hideFromTrackers(w.servers...)
+				w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+				w.addServer("r0", 9, nil)
+				require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), "the trackers know of no other server")
+				w.runFor(rollout.LossTimeout)
+				w.forgetAttempts()
+				for _, each := range w.servers[:4] {
+					each.startProcess()
+				}
+				for range 2 {
+					w.runFor(quiescenceTime)
+					require.Empty(t, w.listAttemptedNames("v2"))
+					require.True(t, w.findRollout("v2").IsHalted())
+					require.Equal(t, failedNames, w.listFailedNames("v2"))
+					w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+				}
+				w.runFor(20 * time.Second)
+				w.requireCommit(action, func(next *edit) { endHalt(w, next) })
+				w.waitUntil("v2 on the last server", func() bool { return w.servers[3].servedName == "v2" })
+			})
+		}
+	}
 }
 
 func TestNewerCopyEndsTheHaltOfAnOutdatedOne(t *testing.T) {

@@ -1,8 +1,7 @@
 package rollout
 
 import (
-	"cmp"
-	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -14,11 +13,17 @@ import (
 const (
 	// MaxFailureBackupSize limits a FailureBackup, in bytes. It holds about 70 failures.
 	MaxFailureBackupSize = 4 << 10
+	// A FailureBackup has maxReplacedFailureCount failures for each of the last maxReplacedReleaseCount failed releases that a command
+	// has replaced. One suffices to refuse the release, and every report repeats them indefinitely.
+	maxReplacedFailureCount, maxReplacedReleaseCount = 4, 8
+	// minIntactEpoch is the first epoch of trackers that have started the active rollout themselves. Emptied trackers count from 0
+	// until they receive a copy, so what they decide meanwhile supersedes none.
+	minIntactEpoch = 1 << 32
 	// restoredCause replaces the Entry.Cause that a FailureBackup omits.
 	restoredCause = "failed before the trackers lost their state"
 )
 
-// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel and of its staged or rolled-back release,
+// FailureBackup is an encoded trackerpb.FailureBackup: the definite failures behind the halts of one channel and of its staged, rolled-back and replaced releases,
 // the step of its plan, and the successes of its active release and its fallback.
 // Every server stores and reports a copy, so that a halt outlasts the disks of the trackers and of the failed servers.
 //
@@ -45,122 +50,17 @@ func isBackupSuperseded(other, own *trackerpb.FailureBackup) bool {
 		return own.GetEpoch() > other.GetEpoch()
 	}
 	for _, rollout := range other.GetRollouts() {
-		index := slices.IndexFunc(own.GetRollouts(), func(known *trackerpb.RolloutChange) bool {
-			return proto.Equal(known.GetPosition(), rollout.GetPosition())
-		})
-		if index < 0 || own.GetRollouts()[index].GetStepIndex() < rollout.GetStepIndex() || own.GetRollouts()[index].GetResult() != rollout.GetResult() {
+		known := findBackupRollout(own, record.DecodePosition(rollout.GetPosition()))
+		if known == nil || known.GetStepIndex() < rollout.GetStepIndex() || known.GetResult() != rollout.GetResult() {
 			return false
 		}
 		for _, entry := range rollout.GetEntries() {
-			if !slices.ContainsFunc(own.GetRollouts()[index].GetEntries(), func(known *trackerpb.RolloutEntry) bool { return known.GetNodeName() == entry.GetNodeName() }) {
+			if !slices.ContainsFunc(known.GetEntries(), func(candidate *trackerpb.RolloutEntry) bool { return candidate.GetNodeName() == entry.GetNodeName() }) {
 				return false
 			}
 		}
 	}
 	return true
-}
-
-// restoreFailures adds the failures, the successes and the step that only the servers' copies have. It returns the backups of the highest
-// epoch among those and Channel.FailureBackup, and so at least one. Unless the trackers have lost state, it changes nothing.
-func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
-	own := p.FailureBackup.decode()
-	backups, isDecoded := []*trackerpb.FailureBackup{own}, map[FailureBackup]bool{"": true, p.FailureBackup: true}
-	for _, server := range p.servers {
-		if isDecoded[server.Report.FailureBackup] {
-			continue
-		}
-		isDecoded[server.Report.FailureBackup] = true
-		switch reported := server.Report.FailureBackup.decode(); {
-		case reported.GetEpoch() > backups[0].GetEpoch():
-			backups = []*trackerpb.FailureBackup{reported}
-		case reported.GetEpoch() == backups[0].GetEpoch() && !isBackupSuperseded(reported, own):
-			backups = append(backups, reported)
-		}
-	}
-	if backups[0].GetEpoch() > own.GetEpoch() { // What an outdated copy has restored stands only if these have it too.
-		for _, rollout := range p.Rollouts {
-			maps.DeleteFunc(rollout.Entries, func(_ string, entry Entry) bool { return entry.Cause == restoredCause })
-		}
-	}
-	for _, backup := range backups {
-		for _, encoded := range backup.GetRollouts() {
-			switch rollout := p.FindRollout(record.DecodePosition(encoded.GetPosition())); {
-			case backup == own, rollout == nil:
-			case !rollout.PredatesCluster && !p.input.IsNewCluster: // A cluster has lost nothing of a rollout that it has started itself.
-			case Result(encoded.GetResult()) == ResultSucceeded:
-				p.restoreSuccess(rollout, encoded)
-			case rollout.Result != ResultSucceeded && record.DecodePosition(backup.GetHaltClearedPosition()).Compare(p.HaltClearedPosition) >= 0:
-				p.restoreEntries(rollout, encoded)
-			}
-		}
-	}
-	return backups
-}
-
-// restoreSuccess ends no halt of a rollout whose state the trackers have kept, since encoded may be of a discarded history.
-func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange) {
-	if !slices.ContainsFunc(append(listFallbacks(p.channel), p.channel.Active), func(release *record.Release) bool {
-		return release != nil && (release.Position == rollout.Position || release.ContinuedPosition == rollout.Position)
-	}) {
-		return // The record shows no such success, so another history may have promoted the release.
-	}
-	successor := rollout // A recovery moves the halt with the release.
-	if active := p.channel.Active; active != nil && active.ContinuedPosition == rollout.Position {
-		successor = p.FindRollout(active.Position)
-	}
-	hasKeptHalt := func(rollout *Rollout) bool {
-		return rollout.IsHalted() && rollout.Position.Compare(p.UnobservedPosition) > 0
-	}
-	if encoded.GetReleaseName() != rollout.ReleaseName || hasKeptHalt(rollout) || hasKeptHalt(successor) {
-		return
-	}
-	rollout.ToleratedCount = max(rollout.ToleratedCount, int(encoded.GetToleratedCount()))
-	if rollout.Result == ResultNone {
-		p.markSucceeded(rollout, len(cmp.Or(findPlan(p.channel, rollout.Position), &record.Plan{}).Steps))
-	}
-	if successor != rollout { // before a report of this pass can fail it
-		p.continueSuccess()
-		p.restorePlan()
-	}
-}
-
-func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange) {
-	p.restoreReachedStep(rollout, int(encoded.GetStepIndex()))
-	hasOwnHalt := rollout.keepsHalt(p.listFailures(p.fleet, p.name, rollout))
-	var halting []Failure
-	for _, encodedEntry := range encoded.GetEntries() {
-		name, entry := encodedEntry.GetNodeName(), decodeEntry(encodedEntry)
-		if entry.IsHalting {
-			halting, entry.IsHalting = append(halting, Failure{NodeName: name}), false
-		}
-		if entry.Presence != PresenceLost || entry.Cause != "" {
-			if entry.Cause = restoredCause; entry.Phase == PhaseGranted && !entry.IsRetry {
-				entry = revokeGrant(entry)
-			}
-		}
-		if known := (Failure{Entry: p.getEffectiveEntry(rollout, name)}); !known.IsDefinite() && entry.Phase >= PhaseGranted && entry.Phase <= PhaseFailed {
-			rollout.Entries[name] = entry
-		}
-	}
-	if !hasOwnHalt && encoded.GetHaltingCount() > 0 {
-		p.markHalting(rollout, halting)
-	}
-}
-
-// restoreReachedStep advances the plan of rollout to stepIndex. An earlier cluster may have granted each unreachable server up to that step.
-func (p *pass) restoreReachedStep(rollout *Rollout, stepIndex int) {
-	plan := findPlan(p.channel, rollout.Position)
-	if plan == nil || stepIndex <= rollout.StepIndex || stepIndex > len(plan.Steps) || rollout.IsHalted() {
-		return
-	}
-	rollout.StepIndex, rollout.IsBaking = stepIndex, false
-	for _, server := range p.servers {
-		if !server.IsReachable && !server.hasPassed(rollout.Position) && rollout.Entries[server.Name].Phase <= PhaseAbsent && plan.FindStepIndex(server.Member) <= stepIndex {
-			entry := p.newEntry(rollout, server)
-			entry.Phase = PhaseUnknown
-			rollout.Entries[server.Name] = entry
-		}
-	}
 }
 
 // updateFailureBackup derives Channel.FailureBackup. previous is the result of restoreFailures.
@@ -172,12 +72,18 @@ func (p *pass) updateFailureBackup(previous []*trackerpb.FailureBackup) {
 		}
 	}
 	for _, rollout := range slices.Backward(p.Rollouts) {
-		if p.needsFailureBackup(rollout) || rollout.Result == ResultNone && rollout.StepIndex > 0 && findPlan(p.channel, rollout.Position) != nil {
-			p.backUpFailures(next, rollout)
+		if p.needsFailureBackup(rollout) {
+			p.backUpFailures(next, rollout, math.MaxInt)
+		} else if rollout.Result == ResultNone && rollout.StepIndex > 0 && findPlan(p.channel, rollout.Position) != nil {
+			p.backUpFailures(next, rollout, 0)
 		}
 	}
+	p.backUpReplacedReleases(next)
 	if slices.ContainsFunc(previous, func(backup *trackerpb.FailureBackup) bool { return !isBackupSuperseded(backup, next) }) {
 		next.Epoch++
+	}
+	if active := p.channel.Active; len(next.GetRollouts()) > 0 && active != nil && active.Position.Compare(p.UnobservedPosition) > 0 {
+		next.Epoch = max(next.GetEpoch(), minIntactEpoch)
 	}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(next) // Its strings come from valid messages.
 	p.FailureBackup = FailureBackup(encoded)
@@ -189,9 +95,7 @@ func (p *pass) backUpSuccess(backup *trackerpb.FailureBackup, rollout *Rollout, 
 		return
 	}
 	hasRollout := func(earlier *trackerpb.FailureBackup) bool {
-		return slices.ContainsFunc(earlier.GetRollouts(), func(encoded *trackerpb.RolloutChange) bool {
-			return record.DecodePosition(encoded.GetPosition()) == rollout.Position
-		})
+		return findBackupRollout(earlier, rollout.Position) != nil
 	}
 	if len(rollout.Entries) > 0 || slices.ContainsFunc(previous, hasRollout) {
 		backup.Rollouts = append(backup.Rollouts, &trackerpb.RolloutChange{
@@ -203,30 +107,64 @@ func (p *pass) backUpSuccess(backup *trackerpb.FailureBackup, rollout *Rollout, 
 // needsFailureBackup reports whether the failures of rollout halt it, or prevent the promotion of its staged or rolled-back release.
 func (p *pass) needsFailureBackup(rollout *Rollout) bool {
 	isStaged := p.channel.Staged != nil && p.channel.Staged.Position == rollout.Position
-	return rollout.Result == ResultNone && (rollout.HasHalt() || isStaged) || rollout.Result == ResultRolledBack && p.isSignedAsActive(rollout)
+	return rollout.Result == ResultNone && (rollout.HasHalt() || isStaged) || rollout.Result == ResultRolledBack && p.isSignedAsActive(rollout) ||
+		rollout.Result == ResultSucceeded && rollout.LacksHistory && rollout.HasHalt()
 }
 
-// backUpFailures adds the step of rollout to backup, and if needsFailureBackup its definite failures, up to MaxFailureBackupSize.
-func (p *pass) backUpFailures(backup *trackerpb.FailureBackup, rollout *Rollout) {
-	const maxOverhead = 96 // of the positions, the length prefixes and a larger epoch
-	encoded := &trackerpb.RolloutChange{Position: record.EncodeOptionalPosition(rollout.Position), StepIndex: uint32(rollout.StepIndex), HaltingCount: uint32(rollout.HaltingCount)}
-	failures := p.listFailures(p.fleet, p.name, rollout)
-	isHalting := func(failure Failure) bool { return failure.IsHalting }
-	halting := slices.DeleteFunc(slices.Clone(failures), func(failure Failure) bool { return !isHalting(failure) })
-	for _, failure := range append(halting, slices.DeleteFunc(failures, isHalting)...) {
-		if !failure.IsDefinite() || !p.needsFailureBackup(rollout) {
-			continue
+// backUpReplacedReleases adds the failures that prevent the selection of earlier releases. The last rollout of each inherits them all.
+func (p *pass) backUpReplacedReleases(backup *trackerpb.FailureBackup) {
+	isVisited, maxCount := map[string]bool{}, len(backup.GetRollouts())+maxReplacedReleaseCount
+	for _, rollout := range slices.Backward(p.Rollouts) {
+		isActive := p.channel.Active != nil && p.channel.Active.Position == rollout.Position
+		if !isVisited[rollout.ReleaseName] && !isActive && rollout.Result != ResultSucceeded && !p.needsFailureBackup(rollout) && len(backup.GetRollouts()) < maxCount {
+			p.backUpFailures(backup, rollout, maxReplacedFailureCount)
 		}
+		isVisited[rollout.ReleaseName] = true
+	}
+}
+
+// backUpFailures adds the step of the plan of rollout to backup, and up to maxCount of its definite failures, within MaxFailureBackupSize.
+func (p *pass) backUpFailures(backup *trackerpb.FailureBackup, rollout *Rollout, maxCount int) {
+	const maxOverhead = 96 // of the positions, the length prefixes and a larger epoch
+	encoded := &trackerpb.RolloutChange{
+		Position: record.EncodeOptionalPosition(rollout.Position), ReleaseName: rollout.ReleaseName, InheritsFailures: rollout.InheritsFailures,
+		HaltClearedPosition: record.EncodeOptionalPosition(rollout.HaltClearedPosition), HaltingCount: uint32(rollout.HaltingCount),
+	}
+	failures := slices.DeleteFunc(p.listFailures(p.fleet, p.name, rollout), func(failure Failure) bool { return !failure.IsDefinite() })
+	halting := slices.DeleteFunc(slices.Clone(failures), func(failure Failure) bool { return !failure.IsHalting })
+	for _, failure := range append(halting, slices.DeleteFunc(failures, func(failure Failure) bool { return failure.IsHalting })...) {
 		entry := encodeEntry(failure.NodeName, failure.Entry)
 		if failure.Cause != "" {
 			entry.Cause = "-"
 		}
-		if proto.Size(backup)+proto.Size(encoded)+proto.Size(entry)+maxOverhead > MaxFailureBackupSize {
+		if len(encoded.GetEntries()) == maxCount || proto.Size(backup)+proto.Size(encoded)+proto.Size(entry)+maxOverhead > MaxFailureBackupSize {
 			break
 		}
 		encoded.Entries = append(encoded.Entries, entry)
 	}
-	if len(encoded.GetEntries()) > 0 || rollout.StepIndex > 0 {
-		backup.HaltClearedPosition, backup.Rollouts = record.EncodeOptionalPosition(p.HaltClearedPosition), append(backup.Rollouts, encoded)
+	if len(encoded.GetEntries()) == 0 {
+		encoded = &trackerpb.RolloutChange{Position: encoded.GetPosition()}
 	}
+	if rollout.Result != ResultSucceeded && (findPlan(p.channel, rollout.Position) != nil || p.isSignedAsActive(rollout)) {
+		encoded.StepIndex = uint32(rollout.StepIndex)
+	}
+	if len(encoded.GetEntries()) == 0 && encoded.GetStepIndex() == 0 {
+		return
+	}
+	backup.HaltClearedPosition = record.EncodeOptionalPosition(p.HaltClearedPosition)
+	if success := findBackupRollout(backup, rollout.Position); success != nil {
+		proto.Merge(success, encoded)
+	} else {
+		backup.Rollouts = append(backup.Rollouts, encoded)
+	}
+}
+
+// findBackupRollout returns the rollout of backup at position, or nil.
+func findBackupRollout(backup *trackerpb.FailureBackup, position record.Position) *trackerpb.RolloutChange {
+	for _, encoded := range backup.GetRollouts() {
+		if record.DecodePosition(encoded.GetPosition()) == position {
+			return encoded
+		}
+	}
+	return nil
 }

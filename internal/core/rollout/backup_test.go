@@ -1,9 +1,12 @@
 package rollout
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
 )
 
 func TestFailureBackupIsLimitedAndRestoresItsHalt(t *testing.T) {
@@ -30,4 +33,26 @@ func TestInvalidFailureBackupRestoresNothing(t *testing.T) {
 	fleet, servers := newLargeFleet()
 	servers[0].Report.FailureBackup = "\xff"
 	require.Empty(t, Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[:2]}}).ListFailures(fleet, "llm", fleet.Position))
+}
+
+func TestFailureBackupLimitsTheFailuresOfReplacedReleases(t *testing.T) {
+	fleet, servers := newLargeFleet()
+	active := newTestRelease("active", 100)
+	fleet.Position, fleet.Channels["llm"] = active.Position, record.Channel{Active: active}
+	var channel Channel
+	for sequence := range uint64(20) {
+		replaced := channel.addRollout(newTestRelease("", sequence+2).Position, fmt.Sprint("replaced-", sequence))
+		for _, server := range servers[1:11] {
+			replaced.Entries[server.Name] = Entry{Phase: PhaseFailed, Cause: "exit status 1", Location: server.Location}
+		}
+	}
+	input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers[:1]}}
+	servers[0].Report.FailureBackup = Advance(State{Channels: map[string]Channel{"llm": channel}}, input).Channels["llm"].FailureBackup
+	require.Len(t, Advance(State{}, input).Channels["llm"].Rollouts, 1, "only a new cluster trusts a copy")
+	input.IsNewCluster = true
+	restored := Advance(State{}, input)
+	for index, replaced := range channel.Rollouts {
+		require.Len(t, restored.ListFailures(fleet, "llm", replaced.Position), map[bool]int{true: 4}[index >= 12], replaced.ReleaseName)
+	}
+	require.Equal(t, servers[0].Report.FailureBackup.decode().GetEpoch(), restored.Channels["llm"].FailureBackup.decode().GetEpoch())
 }

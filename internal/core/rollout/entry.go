@@ -246,7 +246,7 @@ func (p *pass) applySuccess(rollout *Rollout, server *Server, entry Entry) Entry
 		return revokeGrant(entry)
 	case entry.Phase == PhaseObserved && (isHealthy && isProven || server.hasPassed(rollout.Position)):
 		entry.Phase, entry.IsExempt = PhaseConfirmed, false
-	case entry.Phase == PhaseObserved && hasSucceeded:
+	case entry.Phase == PhaseObserved && hasSucceeded && entry.Cause != restoredCause:
 		entry.IsExempt = true
 	case entry.Phase == PhaseGranted && !p.canUseGrant(rollout, server):
 		return revokeGrant(entry)

@@ -138,7 +138,8 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 			rollout.setRackHalt(location, halt)
 		}
 	}
-	if isPlanned && plan != nil && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) {
+	if isPlanned && plan != nil && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) ||
+		rollout.Result == ResultSucceeded && rollout.keepsHalt(failures) {
 		rollout.Halt = halt
 	}
 	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone && rollout.HaltingCount == 0 {

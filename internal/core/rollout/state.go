@@ -152,6 +152,7 @@ type Rollout struct {
 	// ToleratedCount is the limit of failures of its plan. It outlasts the plan, and a scale-in does not lower it.
 	ToleratedCount int
 	// HaltingCount is the number of failures that has halted the plan, until one of those ends. So no change of its servers ends that halt.
+	// After a success, only a FailureBackup sets it.
 	HaltingCount int
 	// Halt applies to every rack. RackHalts omits HaltNone.
 	Halt      Halt

@@ -770,8 +770,8 @@ type FailureBackup struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A later clear-halt ends the failures.
 	HaltClearedPosition *recordpb.Position `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
-	// Each has only its position, step_index, halting_count and entries. An entry's cause is empty or "-".
-	// A success has only its position, release_name, result and tolerated_count.
+	// Each has its position, and the step_index of a running plan. A success has release_name, result and tolerated_count.
+	// Failures have release_name, inherits_failures, halt_cleared_position, halting_count and entries. An entry's cause is empty or "-".
 	Rollouts      []*RolloutChange `protobuf:"bytes,3,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
