@@ -179,8 +179,8 @@ func TestFullServersEvictWhatTheirSwitchExpiresBesideAnOriginWithAFailedDisk(t *
 	waitForServerCounts(t, fleet, 2, 0)
 }
 
-// evictWithConsent returns a fleet whose stopped origin has evicted v1 for v3, and whose stopped server needs the space of v1.
-func evictWithConsent(t *testing.T) *Fleet {
+// evictWithConsent returns a fleet whose origin has evicted v1 for v3 just before stopOrigin, and whose stopped server needs the space of v1.
+func evictWithConsent(t *testing.T, stopOrigin func(*Node)) *Fleet {
 	t.Helper()
 	fleet := StartFleet(t, 1, "--retain-releases", "3")
 	origin, fullAgent := fleet.Origins[0], fleet.Agents[0]
@@ -191,20 +191,27 @@ func evictWithConsent(t *testing.T) *Fleet {
 	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
 	fullAgent.Stop()
 	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1", "--allow-eviction")
-	origin.Stop()
+	stopOrigin(origin)
 	return fleet
 }
 
 func TestConsentToAnEvictionOutlastsARestartOfTheOrigin(t *testing.T) {
 	t.Parallel()
-	fleet := evictWithConsent(t)
+	fleet := evictWithConsent(t, (*Node).Stop)
 	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
 	waitForServerCounts(t, fleet, 1, 0)
 }
 
 func TestConsentToAnEvictionOutlastsACrashBeforeItIsSaved(t *testing.T) {
 	t.Parallel()
-	fleet := evictWithConsent(t)
+	fleet := evictWithConsent(t, (*Node).Kill)
+	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
+	waitForServerCounts(t, fleet, 1, 0)
+}
+
+func TestConsentToAnEvictionOutlastsTheDiskOfTheOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := evictWithConsent(t, (*Node).Stop)
 	require.NoError(t, os.Remove(filepath.Join(fleet.Origins[0].DataDirectory, "state", "eviction-consents")))
 	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
 	var isBlocked bool

@@ -107,6 +107,8 @@ func (v *View) evictReleases(sizeBytes, extraBytes int64) error {
 					v.unconfirmedDigests, v.unconfirmedTime = append(v.unconfirmedDigests, id), time.Now()
 					break
 				}
+			} else if slices.Contains(usage.consented, deleted[position]) {
+				endEviction = v.store.options.BeginConsentedEviction(id)
 			}
 			err := usage.deleteItem(deleted[position], retention.ReasonSpace)
 			if endEviction(); err != nil {

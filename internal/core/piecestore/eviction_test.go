@@ -74,6 +74,22 @@ func TestConsentForOneChannelEvictsOnlyWhatNoOtherRetains(t *testing.T) {
 	}
 }
 
+func TestConsentIsReportedBeforeItsEviction(t *testing.T) {
+	o, next := newFullOrigin(t), newSizedRelease(100, 30)
+	var evictedDigests []manifest.Digest
+	o.options.BeginConsentedEviction = func(digest manifest.Digest) func() {
+		require.FileExists(t, o.getManifestPath(digest))
+		return func() {
+			require.NoFileExists(t, o.getManifestPath(digest))
+			evictedDigests = append(evictedDigests, digest)
+		}
+	}
+	view := o.openGuardedUpload(next)
+	view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
+	require.NoError(t, errors.Join(view.Reserve(), next.writePieces(view, 30)))
+	require.Equal(t, []manifest.Digest{o.oldest.getDigest()}, evictedDigests)
+}
+
 func TestCommittedReleaseEvictsOnlyWhatOtherNodesConfirm(t *testing.T) {
 	for _, isConfirmed := range []bool{false, true} {
 		o, next := newFullOrigin(t), newSizedRelease(100, 30)

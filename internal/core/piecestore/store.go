@@ -63,6 +63,9 @@ type Options struct {
 	// ConfirmReplicated is called just before the eviction of one of those, and returns nil unless there is such a consent,
 	// or another node has reread its copy and keeps it. endEviction follows the deletion. It is set if ListReplicated is.
 	ConfirmReplicated func(manifestDigest manifest.Digest) (endEviction func())
+	// BeginConsentedEviction is called just before the eviction of a retained release that a View's consent covers.
+	// endEviction follows the deletion. It may be nil, and may block, but must not call the store.
+	BeginConsentedEviction func(manifestDigest manifest.Digest) (endEviction func())
 
 	// Tests replace these, to model crashes and faults.
 	packSize        int64
@@ -118,6 +121,9 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	if options.ListReplicated == nil {
 		options.ListReplicated = func() []manifest.Digest { return nil }
+	}
+	if options.BeginConsentedEviction == nil {
+		options.BeginConsentedEviction = func(manifest.Digest) func() { return func() {} }
 	}
 	if options.injectReadError == nil {
 		options.injectReadError = func() error { return nil }

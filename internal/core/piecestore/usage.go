@@ -184,7 +184,7 @@ func (u *diskUsage) deleteItem(index int, reason retention.Reason) error {
 			return err
 		}
 	}
-	deletion := retention.Deletion{ID: item.id, Reason: reason, FreedBytes: u.removePieces(index), HasConsent: slices.Contains(u.consented, index)}
+	deletion := retention.Deletion{ID: item.id, Reason: reason, FreedBytes: u.removePieces(index)}
 	if item.isStored && stored != nil {
 		stored.Close()
 	}

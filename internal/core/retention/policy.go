@@ -229,6 +229,4 @@ type Deletion struct {
 	ID         manifest.Digest // zero for pieces that belong to no release
 	Reason     Reason
 	FreedBytes int64
-	// HasConsent is set if an EvictionConsent has permitted the deletion of a retained release.
-	HasConsent bool
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"rackswarm/internal/format/manifest"
@@ -25,8 +26,16 @@ func (o *Origin) getConsentPath() string {
 	return filepath.Join(o.config.StateDirectory, consentFileName)
 }
 
-// loadConsents adds the stored consents to consentedDigests, and returns the content of their file.
-func (o *Origin) loadConsents() (stored []byte) {
+// consentFile is the state of the file at getConsentPath.
+type consentFile struct {
+	// mutex serializes the saves, and keeps forgetDeletions from ending a consent before its eviction.
+	mutex     sync.Mutex
+	content   []byte
+	hasFailed bool
+}
+
+// loadConsents adds the stored consents to consentedDigests.
+func (o *Origin) loadConsents() {
 	stored, err := os.ReadFile(o.getConsentPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		o.config.Logger.Warn("consents to evictions are not loaded", "error", err)
@@ -36,29 +45,46 @@ func (o *Origin) loadConsents() (stored []byte) {
 			o.consentedDigests.Store(manifest.Digest(digest), true)
 		}
 	}
-	return stored
+	o.consentFile.content = stored
 }
 
-// runConsentSaves replaces the file, whose content is stored, after each change of consentedDigests, and a last time when ctx ends.
-func (o *Origin) runConsentSaves(ctx context.Context, stored []byte) {
-	for isRunning, hasFailed := true, false; isRunning; {
-		isRunning = wakeup.Sleep(ctx, consentSaveInterval)
-		var digests [][]byte
-		for key := range o.consentedDigests.Range {
-			digest := key.(manifest.Digest)
-			digests = append(digests, digest[:])
-		}
-		slices.SortFunc(digests, bytes.Compare)
-		encoded := slices.Concat(digests...)
-		if bytes.Equal(encoded, stored) {
-			continue
-		}
-		err := durable.WriteFile(o.getConsentPath(), encoded, 0o600)
-		if err == nil {
-			stored = encoded
-		} else if !hasFailed {
-			o.config.Logger.Warn("consents to evictions are not saved; retrying", "error", err)
-		}
-		hasFailed = err != nil
+// beginConsentedEviction implements piecestore.Options.BeginConsentedEviction. A failed save does not
+// prevent the eviction, since the file may need the space that it frees.
+func (o *Origin) beginConsentedEviction(manifestDigest manifest.Digest) (endEviction func()) {
+	o.consentFile.mutex.Lock()
+	o.consentedDigests.Store(manifestDigest, true)
+	o.saveConsentsLocked()
+	return func() {
+		defer o.consentFile.mutex.Unlock()
+		o.saveConsentsLocked()
 	}
+}
+
+// runConsentSaves stores the ends of consents and repeats failed saves, a last time when ctx ends.
+func (o *Origin) runConsentSaves(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		isRunning = wakeup.Sleep(ctx, consentSaveInterval)
+		o.consentFile.mutex.Lock()
+		o.saveConsentsLocked()
+		o.consentFile.mutex.Unlock()
+	}
+}
+
+// saveConsentsLocked replaces the file if it differs from consentedDigests.
+func (o *Origin) saveConsentsLocked() {
+	var digests [][]byte
+	for key := range o.consentedDigests.Range {
+		digest := key.(manifest.Digest)
+		digests = append(digests, digest[:])
+	}
+	slices.SortFunc(digests, bytes.Compare)
+	file, encoded := &o.consentFile, slices.Concat(digests...)
+	if bytes.Equal(encoded, file.content) && !file.hasFailed {
+		return
+	}
+	err := durable.WriteFile(o.getConsentPath(), encoded, 0o600)
+	if err != nil && !file.hasFailed {
+		o.config.Logger.Warn("consents to evictions are not saved; retrying", "error", err)
+	}
+	file.content, file.hasFailed = encoded, err != nil
 }

@@ -57,6 +57,10 @@ func (o *Origin) forgetDeletions() {
 	if !o.plan.Load().IsCaughtUp {
 		return // An earlier plan may omit a retained release.
 	}
+	if !o.consentFile.mutex.TryLock() {
+		return // A slow disk must not delay the leases. The next round repeats the call.
+	}
+	defer o.consentFile.mutex.Unlock()
 	for _, digests := range []*sync.Map{&o.consentedDigests, &o.deletedDigests} {
 		for key := range digests.Range {
 			digest := key.(manifest.Digest)

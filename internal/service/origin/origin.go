@@ -67,6 +67,7 @@ type Origin struct {
 	shortages shortageTable
 	// consentedDigests has the manifest digests of the releases that were evicted with an operator's consent, until their refill.
 	consentedDigests sync.Map
+	consentFile      consentFile
 	// deletedDigests has the manifest digests of the retained releases that this process has deleted, until their refill.
 	deletedDigests sync.Map
 	requesterID    uint64                // of the origin's leases
@@ -101,13 +102,12 @@ func (o *Origin) Register(server *transport.Server, routes *http.ServeMux) {
 
 // Run follows the newest record until ctx ends, and returns after every goroutine has exited.
 func (o *Origin) Run(ctx context.Context) (err error) {
-	options, storedConsents := o.config.StoreOptions, o.loadConsents()
+	o.loadConsents()
+	options := o.config.StoreOptions
+	options.BeginConsentedEviction = o.beginConsentedEviction
 	options.ListReplicated = func() []manifest.Digest { return o.listReplicated(ctx) }
 	options.ConfirmReplicated = func(digest manifest.Digest) func() { return o.confirmReplicated(ctx, digest) }
 	options.OnDeletion = func(deletion retention.Deletion) {
-		if deletion.HasConsent {
-			o.consentedDigests.Store(deletion.ID, true)
-		}
 		o.deletedDigests.Store(deletion.ID, true)
 		o.replicas.MarkDeleted(deletion.ID)
 		if o.deletions.Notify(); o.config.StoreOptions.OnDeletion != nil {
@@ -123,7 +123,7 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 		maintenance.Go(func() { o.engine.Run(ctx, o.config.ScrubBytesPerSecond) })
 		maintenance.Go(func() { o.runRefills(ctx) })
 		maintenance.Go(func() { o.runLeases(ctx) })
-		maintenance.Go(func() { o.runConsentSaves(ctx, storedConsents) })
+		maintenance.Go(func() { o.runConsentSaves(ctx) })
 		maintenance.Go(func() { o.waitForBacklog(ctx) })
 		o.replicas.Run(ctx, o.reconcile)
 		maintenance.Wait()

@@ -63,8 +63,7 @@ func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest
 func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.Digest) (endEviction func()) {
 	holdings := slices.DeleteFunc(o.surveyAllPeers(ctx), func(holding peerHolding) bool { return holding.ManifestDigest != manifestDigest })
 	if slices.ContainsFunc(holdings, peerHolding.hasConsent) {
-		o.consentedDigests.Store(manifestDigest, true)
-		return func() {}
+		return o.beginConsentedEviction(manifestDigest)
 	}
 	var askedAddresses []string
 	for _, holding := range holdings {
