@@ -20,6 +20,7 @@ By itself, it took a dry run of 3 GB from 3.57, 3.60 and 3.60 CPU seconds to 1.7
 ## Costs
 
 - Two ranges with equal XXH3 can be constructed. A sum of 64-bit terms did not resist forgery either, and servers never use it. SHA-256 still binds each range's hash to its offset.
+  A name is therefore [also bound to a tree digest](bugs/name-accepted-constructed-files.md), which costs the second BLAKE3.
 - A release and its name carry the algorithm. A repeated name is hashed as it was bound, and `--base` continues the algorithm of its base, so only those publications still pay for SHA-256.
   If the name and the base differ in their algorithms, the origin reads the kept files, at one round trip each.
 - Two attempts or histories that published one name under different algorithms are compared by their manifests.

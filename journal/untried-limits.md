@@ -8,6 +8,7 @@ A model tried the limits that earlier entries had found only by reading. *Measur
 - [A child with `setsid` and `env -i` outlived its hook](bugs/hook-child-escaped-cancellation.md).
 - [A streamed promotion sent more than `publish` reported](bugs/streamed-promotion-changed-its-id.md).
 - [A publisher that was killed after `Finish` made the next upload fail](bugs/killed-upload-counted-as-finished.md).
+- [A name accepted files that were constructed to have its fingerprint](bugs/name-accepted-constructed-files.md), except after most uses of `--base`.
 
 ## Open
 
@@ -18,7 +19,6 @@ A model tried the limits that earlier entries had found only by reading. *Measur
 | Emptied trackers wait for `trackers recover` while an origin and a server are missing | Measured; the recovery works | Those two may have confirmed a command alone, so resuming could lose it. | `TestEmptiedTrackerResumesWithoutAnOriginAndOneServer` |
 | Servers with hooks activate nothing without a majority of the trackers | Measured | A minority cannot know the grants and halts of the others, so it could exceed a rack's limit or pass a halt. | `TestServersWithHooksFinishWithoutATrackerMajority` |
 | An agent of the fourth version or earlier ignores the upgraded binary's commands | Measured; `--wait` names it | It cannot read their records, and only an upgrade changes that. An agent of the fifth version follows them. | `TestAgentOfTheFourthVersionFollowsAnUpgradedCommand` |
-| Two files can be constructed with one fingerprint, so a name that has left the recent releases accepts either | Unit test, with two files of 16 KiB | SHA-256 for the ranges would not suffice, since their sum has 64 bits. A wider fingerprint needs a new format. Publishing either file still needs the signing key. | `TestContentHashDistinguishesConstructedFiles` |
 | A sparse model whose last tensor is zero needs `--allow-incomplete` | Unit test | An unfinished write leaves the same bytes and holes. | `TestSparseModelWhoseLastTensorIsZeroIsAccepted` |
 | On a disk for three releases, a failed canary deletes the active release for a staged fix | Unit test | [Four unrelated releases do not fit](bugs/failed-canary-needs-four-releases.md). | `TestFailedCanaryPinsTheActiveReleaseBesideAStagedFix` |
 

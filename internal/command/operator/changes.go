@@ -26,6 +26,8 @@ type channelEdit struct {
 	getSnapshot func() *fleetstatus.Snapshot
 	// plan, if set, is the one under which the command activates its release.
 	plan *record.Plan
+	// treeDigest is that of the release which the command publishes, or zero.
+	treeDigest manifest.Digest
 }
 
 // editChannel returns the change that applies edit to the channel called name.
@@ -127,7 +129,7 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 	if c.wasNameUnused { // The publication is still listed, so a mark concerns another attempt.
 		c.next.Names = c.next.Names.UnmarkSuperseded(c.next.ActionChannel, release.Name)
 	}
-	if err := c.checkName(release, isStaged); err != nil {
+	if err := c.checkFiles(release, c.treeDigest, isStaged); err != nil {
 		return err
 	}
 	release = c.setDraftDigests(position, release)
@@ -212,7 +214,7 @@ func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
 		isDifferent = !isSameRelease(recent, &release)
 	}
 	switch {
-	case isDifferent && recent == nil && (release.Fingerprint == 0 || binding.Fingerprint == 0):
+	case isDifferent && recent == nil && (release.Fingerprint == 0 || !binding.HasFingerprint()):
 		return fmt.Errorf("release name %q already exists with different content, or with cuts that are no longer known; choose another --name", release.Name)
 	case isDifferent:
 		return newNameConflictError(release.Name)
@@ -312,7 +314,7 @@ func selectHigher(a, b *record.Release) *record.Release {
 
 // addRecent binds the name of release and puts it first in Recent.
 func (c *channelEdit) addRecent(release record.Release) {
-	c.next.Names = c.next.Names.Bind(c.next.ActionChannel, release)
+	c.next.Names = c.next.Names.BindTree(c.next.ActionChannel, release, c.treeDigest)
 	others := slices.DeleteFunc(c.Recent, func(other record.Release) bool { return other.Name == release.Name })
 	c.Recent = slices.Insert(others, 0, release)
 	c.trimRecent()

@@ -22,7 +22,7 @@ func (p *publisher) restoreLostCuts(ctx context.Context, listing *chunking.Listi
 	}
 	if recent != nil && (recent.Fingerprint == 0 || channel.isTargetName(p.request.Name)) {
 		isMatch, maxPieceSize = func(digest manifest.Digest) bool { return digest == recent.ManifestDigest }, recent.PieceSize
-	} else if recent != nil || binding.PieceSize == 0 || binding.Fingerprint != 0 {
+	} else if recent != nil || binding.PieceSize == 0 || binding.HasFingerprint() {
 		return options
 	}
 	for digest, held := range p.inventory.Manifests {

@@ -25,7 +25,7 @@ func checkStagedName(t *testing.T, state record.State, content string) error {
 	p.start, p.inventory = state, &upload.Inventory{}
 	p.getSnapshot = func() (*fleetstatus.Snapshot, error) { return &fleetstatus.Snapshot{}, nil }
 	p.getDeltaPlan = func() deltaPlan { return deltaPlan{} }
-	p.getBaseFingerprint = func() (uint64, bool) { return p.fingerprintBaseFiles(t.Context(), "") }
+	p.getBaseFingerprint = func() (baseFingerprint, bool) { return p.fingerprintBaseFiles(t.Context(), "") }
 	listing, err := chunking.ListDirectory(t.Context(), directory, chunking.ListOptions{})
 	require.NoError(t, err)
 	require.NoError(t, p.openSource(t.Context(), listing, nil, nil))
@@ -41,7 +41,7 @@ func TestNameAcceptsOnlyItsFilesUnderEachFingerprintAlgorithm(t *testing.T) {
 		// Its manifest is lost, and had other cuts.
 		release, err := record.DecodeRelease(record.EncodeRelease(&record.Release{
 			Name: "v1", ManifestDigest: manifest.Digest{1}, PieceSize: chunking.MinPieceSize, FingerprintAlgorithm: algorithm,
-			Fingerprint: chunking.FingerprintFile(manifest.File{Path: "model", Size: int64(len(content))}, contentHash),
+			Fingerprint: chunking.FingerprintFile(manifest.File{Path: "model", Size: int64(len(content))}, contentHash.Sum),
 		}))
 		require.NoError(t, err)
 		for _, state := range []record.State{

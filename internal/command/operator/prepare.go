@@ -85,7 +85,7 @@ func (p *publisher) prepareSource(ctx context.Context) error {
 	}
 	p.startDeltaPlan(ctx)
 	address := p.connector.address
-	p.getBaseFingerprint = sync.OnceValues(func() (uint64, bool) { return p.fingerprintBaseFiles(ctx, address) })
+	p.getBaseFingerprint = sync.OnceValues(func() (baseFingerprint, bool) { return p.fingerprintBaseFiles(ctx, address) })
 	p.workers.Go(func() { p.getBaseFingerprint() })
 	return nil
 }
@@ -228,7 +228,7 @@ func (p *publisher) selectPieceSize() int {
 		}
 		return existing.PieceSize
 	}
-	if binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name); isBound && binding.Fingerprint == 0 {
+	if binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name); isBound && !binding.HasFingerprint() {
 		return cmp.Or(binding.PieceSize, p.request.PieceSize)
 	}
 	if p.inventory.NamedRelease != nil {

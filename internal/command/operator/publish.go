@@ -103,15 +103,16 @@ type publisher struct {
 	getDeltaPlan  func() deltaPlan
 	stopDeltaPlan func()
 	// getBaseFingerprint waits for fingerprintBaseFiles.
-	getBaseFingerprint func() (sum uint64, isKnown bool)
+	getBaseFingerprint func() (_ baseFingerprint, isKnown bool)
 
 	// Set by addSourceHashes.
 	sampleOnce sync.Once
 	sampleHash uint64
 
 	// Set by completeRelease, once every piece is hashed.
-	manifest *manifest.Manifest
-	release  record.Release
+	manifest   *manifest.Manifest
+	release    record.Release
+	treeDigest manifest.Digest // zero if it is unknown
 
 	// latest is the last record of the publication, which each origin receives before any piece.
 	latest                         *record.Record
@@ -189,7 +190,7 @@ func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelC
 func (p *publisher) commitPublication(ctx context.Context) (*Publication, error) {
 	parts := p.listParts()
 	last := parts[len(parts)-1]
-	committed, discarded, err := p.reservation.commitRelease(ctx, last.describeUpload(ctx, last.release), p.request.IsStaged, p.request.Plan)
+	committed, discarded, err := p.reservation.commitRelease(ctx, last.describeUpload(ctx, last.release), p.computeTreeDigest(), p.request.IsStaged, p.request.Plan)
 	if err != nil {
 		return nil, err
 	}
@@ -227,8 +228,8 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 		return err
 	}
 	p.release = p.describeRelease(p.manifest.Marshal())
-	if sum, isKnown := p.getBaseFingerprint(); isKnown {
-		p.release.Fingerprint = sum + p.transfer.Reader.ComputeFingerprint()
+	if base, isKnown := p.getBaseFingerprint(); isKnown {
+		p.release.Fingerprint, p.treeDigest = base.sum+p.transfer.Reader.ComputeFingerprint(), p.transfer.Reader.ComputeTreeDigest(base.digests)
 	}
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
 		fleetstatus.FormatCount(len(p.manifest.Files), "file"), fleetstatus.FormatSize(p.source.ListedBytes), hashTime.Round(time.Millisecond))
@@ -238,7 +239,7 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 	if p.parent != nil {
 		return p.checkVariantName()
 	}
-	return p.operator.readChannel(p.start).checkName(p.release, p.request.IsStaged)
+	return p.operator.readChannel(p.start).checkFiles(p.release, p.treeDigest, p.request.IsStaged)
 }
 
 // describeRelease returns the release whose manifest or draft is document.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
 )
@@ -106,7 +107,7 @@ func (r *reservation) withdrawLease(ctx context.Context, cause error) {
 
 // commitRelease returns a committed record in which release is active or staged,
 // and the staged release that it has discarded, if any.
-func (r *reservation) commitRelease(ctx context.Context, release record.Release, isStaged bool, plan *record.Plan,
+func (r *reservation) commitRelease(ctx context.Context, release record.Release, treeDigest manifest.Digest, isStaged bool, plan *record.Plan,
 ) (committed *record.Record, discarded *record.Release, err error) {
 	isLapsed := r.operator.newLapseCheck(ctx)
 	var snapshot *fleetstatus.Snapshot
@@ -124,6 +125,7 @@ func (r *reservation) commitRelease(ctx context.Context, release record.Release,
 		}
 		channel.reserved = r.committed.State.GetChannel(r.operator.channel)
 		channel.wasNameUnused = !r.operator.readChannel(r.committed.State).isNameUsed(release.Name)
+		channel.treeDigest = treeDigest
 		err := channel.commitRelease(r.position, release, isStaged)
 		if isSameRelease(discarded, channel.Staged) || isSameRelease(discarded, channel.Active) {
 			discarded = nil

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -23,9 +24,38 @@ func (r *Reader) ComputeFingerprint() uint64 {
 		case len(file.Pieces) == 0:
 			return FingerprintFile(file, 0)
 		default:
-			return FingerprintFile(file, r.contentHashers[r.source.locations[file.Pieces[0]].fileIndex].sum)
+			return FingerprintFile(file, r.getContentHasher(file).sum)
 		}
 	})
+}
+
+// getContentHasher requires a listed file that is not empty.
+func (r *Reader) getContentHasher(file manifest.File) *contentHasher {
+	return &r.contentHashers[r.source.locations[file.Pieces[0]].fileIndex]
+}
+
+// ComputeTreeDigest returns a hash of the files and empty directories that does not depend on the cuts and, unlike a
+// fingerprint, resists collisions. baseDigests has the ContentHash.Digest of the files from the base, by path.
+// The result is zero if it lacks one. Every segment must be hashed.
+func (r *Reader) ComputeTreeDigest(baseDigests map[string]manifest.Digest) manifest.Digest {
+	hasher, layout := sha256.New(), r.source.Layout
+	for _, file := range slices.SortedFunc(slices.Values(layout.Files), func(a, b manifest.File) int { return strings.Compare(a.Path, b.Path) }) {
+		var digest manifest.Digest
+		switch {
+		case file.Size == 0:
+		case r.source.IsBasePath[file.Path]:
+			if digest = baseDigests[file.Path]; digest == (manifest.Digest{}) {
+				return manifest.Digest{}
+			}
+		default:
+			digest = r.getContentHasher(file).digester.digest
+		}
+		fmt.Fprintf(hasher, "file %d %t %x %s\x00", file.Size, file.IsExecutable, digest[:], file.Path)
+	}
+	for _, directory := range slices.Sorted(slices.Values(layout.EmptyDirectories)) {
+		fmt.Fprintf(hasher, "directory %s\x00", directory)
+	}
+	return manifest.Digest(hasher.Sum(nil))
 }
 
 // sumTerms calls computeTerm concurrently if there are many items.
@@ -46,7 +76,7 @@ func sumTerms[T any](items []T, computeTerm func(T) uint64) uint64 {
 	return total.Load()
 }
 
-// FingerprintFile returns the term of a fingerprint for file, whose HashContent is contentHash.
+// FingerprintFile returns the term of a fingerprint for file, whose ContentHash.Sum is contentHash.
 func FingerprintFile(file manifest.File, contentHash uint64) uint64 {
 	return hashTerm(fmt.Appendf(nil, "file %d %t %d %s", file.Size, file.IsExecutable, contentHash, file.Path))
 }

@@ -13,13 +13,16 @@ import (
 
 func TestFingerprintDependsOnTheFilesButNotOnTheirCuts(t *testing.T) {
 	content := strings.Repeat("0123456789", 1000)
-	computeFingerprint := func(contents map[string]string, pieceSize int) uint64 {
-		return scanDirectory(t, writeTree(t, contents), Options{CutOptions: CutOptions{PieceSize: pieceSize}}).ComputeFingerprint()
+	computeFingerprint := func(contents map[string]string, pieceSize int) [2]any {
+		reader := scanDirectory(t, writeTree(t, contents), Options{CutOptions: CutOptions{PieceSize: pieceSize}})
+		return [2]any{reader.ComputeFingerprint(), reader.ComputeTreeDigest(nil)}
 	}
 	expected := computeFingerprint(map[string]string{"model": content}, 0)
 	require.Equal(t, expected, computeFingerprint(map[string]string{"model": content}, MinPieceSize))
 	for _, contents := range []map[string]string{{"renamed": content}, {"model": content[1:] + "0"}, {"model": content, "empty": ""}, {"model": content, "a/.git": ""}} {
-		require.NotEqual(t, expected, computeFingerprint(contents, 0))
+		for index, actual := range computeFingerprint(contents, 0) {
+			require.NotEqual(t, expected[index], actual)
+		}
 	}
 }
 
@@ -40,5 +43,5 @@ func TestFingerprintOfAListedFileEqualsThatOfItsContentHash(t *testing.T) {
 	reader := scanDirectory(t, writeTree(t, map[string]string{"model": content}), Options{})
 	contentHash, err := HashContent(strings.NewReader(content), manifest.FingerprintXXH3)
 	require.NoError(t, err)
-	require.Equal(t, FingerprintFile(manifest.File{Path: "model", Size: int64(len(content))}, contentHash), reader.ComputeFingerprint())
+	require.Equal(t, FingerprintFile(manifest.File{Path: "model", Size: int64(len(content))}, contentHash.Sum), reader.ComputeFingerprint())
 }

@@ -9,23 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/chunking/layout/layouttest"
-	"rackswarm/internal/format/manifest"
 	"rackswarm/test/knownissue"
 )
-
-func TestContentHashDistinguishesConstructedFiles(t *testing.T) {
-	hashFile := func(incrementedOffset int) uint64 {
-		// XXH3 only adds a word to its sums if the low half equals that of the public secret, so two such words may trade an increment.
-		file := make([]byte, leafSize)
-		copy(file, "\xb8\xfe\x6c\x39")
-		copy(file[64:], "\x7c\x01\x81\x2c")
-		file[incrementedOffset]++
-		sum, err := HashContent(bytes.NewReader(file), manifest.FingerprintXXH3)
-		require.NoError(t, err)
-		return sum
-	}
-	knownissue.ExpectFailure(t, "files can be constructed that have the fingerprint of others", hashFile(4) == hashFile(64+4))
-}
 
 func TestSparseModelWhoseLastTensorIsZeroIsAccepted(t *testing.T) {
 	const tensorSize = 8 << 20

@@ -14,12 +14,19 @@ import (
 // An entry of a NameTable is a key, which is a prefix of the SHA-256 of channel and name, and a value of two fields.
 // A name has one entry with a prefix of the manifest digest and the piece size, or with zero and supersededTag.
 // A second one, whose key also covers that prefix, may have Release.Fingerprint and the next bytes of the digest.
+// With a tree digest, the second has computeTreeHash instead, and the first has treeTag, the fingerprint's algorithm
+// and its low bits in place of the piece size. Earlier nodes refuse a publisher's record with any third entry.
 const (
 	namePrefixSize = 8
 	nameTagSize    = 4
 	nameEntrySize  = 2*namePrefixSize + nameTagSize
 
 	supersededTag = math.MaxUint32
+	// treeTag is the value of the bits of treeTagMask, which no piece size and no other tag has.
+	treeTag, treeTagMask = 0b10 << 30, 0b11 << 30
+	// shortFingerprintBitCount bits follow the one of the algorithm.
+	shortFingerprintBitCount = 29
+	shortFingerprintMask     = 1<<shortFingerprintBitCount - 1
 	// removalKeyName is no release name. Its entry has the key of the release that was active when the channel was removed.
 	removalKeyName = "\x02"
 )
@@ -34,12 +41,30 @@ type NameTable []byte
 
 // NameBinding is what a NameTable holds about one name.
 type NameBinding struct {
-	// PieceSize is that of the release's largest pieces.
+	// PieceSize is that of the release's largest pieces, or zero with HasTreeHash.
 	PieceSize int
-	// The next two fields are those of the Release.
+	// The next two fields are those of the Release. With HasTreeHash, Fingerprint has only the bits of shortFingerprintMask.
 	Fingerprint          uint64
 	FingerprintAlgorithm manifest.FingerprintAlgorithm
 	digestPrefix         []byte
+	treeHash             []byte
+}
+
+// HasTreeHash reports whether the name was bound with a tree digest.
+func (b NameBinding) HasTreeHash() bool { return b.treeHash != nil }
+
+// HasFingerprint reports whether the binding recognizes its files under other cuts.
+func (b NameBinding) HasFingerprint() bool { return b.Fingerprint != 0 || b.HasTreeHash() }
+
+// HasTreeDigest reports whether the name was bound with treeDigest.
+func (b NameBinding) HasTreeDigest(treeDigest manifest.Digest) bool {
+	return b.HasTreeHash() && bytes.Equal(b.treeHash, computeTreeHash(b.digestPrefix, treeDigest))
+}
+
+// computeTreeHash is salted with the bound manifest's digest, so that a birthday search over two trees finds no collision.
+func computeTreeHash(manifestDigest []byte, treeDigest manifest.Digest) []byte {
+	digest := sha256.Sum256(slices.Concat([]byte("rackswarm name tree\x00"), manifestDigest[:namePrefixSize+nameTagSize], treeDigest[:]))
+	return digest[:namePrefixSize]
 }
 
 // HasContent is false for the name of a publication that was superseded before its commit.
@@ -51,8 +76,13 @@ func (b NameBinding) HasDigest(digest manifest.Digest) bool {
 }
 
 // Matches reports whether the name is bound to the files of release, however those are cut.
+// It detects only mistakes, so a new publication must also pass HasTreeDigest.
 func (b NameBinding) Matches(release Release) bool {
-	return b.HasDigest(release.ManifestDigest) || b.Fingerprint != 0 && b.Fingerprint == release.Fingerprint
+	fingerprint := release.Fingerprint
+	if b.HasTreeHash() {
+		fingerprint &= shortFingerprintMask
+	}
+	return b.HasDigest(release.ManifestDigest) || b.HasFingerprint() && release.Fingerprint != 0 && b.Fingerprint == fingerprint
 }
 
 // FindBinding returns the binding of name in channel.
@@ -61,7 +91,16 @@ func (t NameTable) FindBinding(channel, name string) (binding NameBinding, isBou
 	if value == nil || isSupersededValue(value) {
 		return NameBinding{}, value != nil
 	}
-	binding = NameBinding{PieceSize: int(binary.BigEndian.Uint32(value[namePrefixSize:])), digestPrefix: value[:namePrefixSize]}
+	tag := binary.BigEndian.Uint32(value[namePrefixSize:])
+	if binding.digestPrefix = value[:namePrefixSize]; tag&treeTagMask == treeTag {
+		algorithm := manifest.FingerprintAlgorithm(tag >> shortFingerprintBitCount & 1)
+		if value := t.findValue(computeFingerprintKey(channel, name, algorithm, binding.digestPrefix)); value != nil {
+			binding.Fingerprint, binding.FingerprintAlgorithm, binding.treeHash = uint64(tag&shortFingerprintMask), algorithm, value[:namePrefixSize]
+			binding.digestPrefix = slices.Concat(binding.digestPrefix, value[namePrefixSize:])
+		}
+		return binding, true
+	}
+	binding.PieceSize = int(tag)
 	for algorithm := range manifest.FingerprintAlgorithm(len(fingerprintKeySeparators)) {
 		if value := t.findValue(computeFingerprintKey(channel, name, algorithm, binding.digestPrefix)); value != nil {
 			binding.Fingerprint, binding.FingerprintAlgorithm = binary.BigEndian.Uint64(value), algorithm
@@ -74,13 +113,22 @@ func (t NameTable) FindBinding(channel, name string) (binding NameBinding, isBou
 
 // Bind returns t with the name of release bound to its content, unless the name has content already.
 func (t NameTable) Bind(channel string, release Release) NameTable {
+	return t.BindTree(channel, release, manifest.Digest{})
+}
+
+// BindTree is Bind for a release whose files have treeDigest, which is zero if it is unknown.
+func (t NameTable) BindTree(channel string, release Release, treeDigest manifest.Digest) NameTable {
 	if binding, _ := t.FindBinding(channel, release.Name); binding.HasContent() {
 		return t
 	}
 	digest := release.ManifestDigest[:]
-	entries := binary.BigEndian.AppendUint32(slices.Concat(computeNameKey(channel, release.Name), digest[:namePrefixSize]), uint32(release.PieceSize))
+	tag, fingerprint := uint32(release.PieceSize), binary.BigEndian.AppendUint64(nil, release.Fingerprint)
+	if release.Fingerprint != 0 && treeDigest != (manifest.Digest{}) {
+		tag = treeTag | uint32(release.FingerprintAlgorithm)<<shortFingerprintBitCount | uint32(release.Fingerprint&shortFingerprintMask)
+		fingerprint = computeTreeHash(digest, treeDigest)
+	}
+	entries := binary.BigEndian.AppendUint32(slices.Concat(computeNameKey(channel, release.Name), digest[:namePrefixSize]), tag)
 	if release.Fingerprint != 0 {
-		fingerprint := binary.BigEndian.AppendUint64(nil, release.Fingerprint)
 		entries = slices.Concat(entries, computeFingerprintKey(channel, release.Name, release.FingerprintAlgorithm, digest), fingerprint, digest[namePrefixSize:][:nameTagSize])
 	}
 	return t.Merge(entries)

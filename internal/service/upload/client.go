@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
@@ -148,13 +149,15 @@ func (c *Client) OpenFile(ctx context.Context, digest manifest.Digest, fileIndex
 }
 
 // ChecksumFile returns the chunking.HashContent of a file of a retained release, which the origin reads whole.
-func (c *Client) ChecksumFile(ctx context.Context, digest manifest.Digest, fileIndex int, algorithm manifest.FingerprintAlgorithm) (uint64, error) {
+func (c *Client) ChecksumFile(ctx context.Context, digest manifest.Digest, fileIndex int, algorithm manifest.FingerprintAlgorithm) (chunking.ContentHash, error) {
 	request := &uploadpb.ChecksumFile{ManifestDigest: digest[:], FileIndex: uint32(fileIndex), FingerprintAlgorithm: uint32(algorithm)}
 	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_ChecksumFile{ChecksumFile: request}}, nil)
 	if err == nil && response.ContentHash == nil {
 		err = errors.New("the response has no content hash; the origin is older than the command")
 	}
-	return response.GetContentHash(), err
+	contentHash := chunking.ContentHash{Sum: response.GetContentHash()}
+	copy(contentHash.Digest[:], response.GetContentDigest())
+	return contentHash, err
 }
 
 type readerAtFunc func(buffer []byte, offset int64) (int, error)

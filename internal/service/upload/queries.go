@@ -82,7 +82,7 @@ func (s *session) sendChecksum(ctx context.Context, request *uploadpb.ChecksumFi
 	if err != nil {
 		return err
 	}
-	return s.sendResponse(&uploadpb.Response{ContentHash: &contentHash})
+	return s.sendResponse(&uploadpb.Response{ContentHash: &contentHash.Sum, ContentDigest: contentHash.Digest[:]})
 }
 
 func (s *session) sendFileRange(request *uploadpb.ReadFile) error {

@@ -982,6 +982,8 @@ type Response struct {
 	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	// For ChecksumFile.
 	ContentHash *uint64 `protobuf:"fixed64,12,opt,name=content_hash,json=contentHash,proto3,oneof" json:"content_hash,omitempty"`
+	// For ChecksumFile: the BLAKE3 of the file. Earlier origins omit it.
+	ContentDigest []byte `protobuf:"bytes,21,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	// For Open.
 	UploadId uint64 `protobuf:"varint,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// For Open: the origin knows Join.detaches_pieces.
@@ -1090,6 +1092,13 @@ func (x *Response) GetContentHash() uint64 {
 		return *x.ContentHash
 	}
 	return 0
+}
+
+func (x *Response) GetContentDigest() []byte {
+	if x != nil {
+		return x.ContentDigest
+	}
+	return nil
 }
 
 func (x *Response) GetUploadId() uint64 {
@@ -1287,7 +1296,7 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xae\x04\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xd5\x04\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fneeds_hashes\x18\n" +
@@ -1299,7 +1308,8 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x0edelta_revision\x18\x14 \x01(\rR\rdeltaRevision\x12A\n" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12&\n" +
-	"\fcontent_hash\x18\f \x01(\x06H\x00R\vcontentHash\x88\x01\x01\x12\x1b\n" +
+	"\fcontent_hash\x18\f \x01(\x06H\x00R\vcontentHash\x88\x01\x01\x12%\n" +
+	"\x0econtent_digest\x18\x15 \x01(\fR\rcontentDigest\x12\x1b\n" +
 	"\tupload_id\x18\a \x01(\x04R\buploadId\x126\n" +
 	"\x17accepts_detached_pieces\x18\r \x01(\bR\x15acceptsDetachedPieces\x12%\n" +
 	"\x0emissing_pieces\x18\b \x03(\rR\rmissingPiecesB\x0f\n" +
