@@ -15,6 +15,13 @@
 **Cost.** Servers that are cut off from the trackers and an origin keep their release until the link returns, even if they are most of the fleet. So do they if those hosts lose power, which looks the same. That breaks P6 until a tracker returns, unless every server answers, and has the expected failure `TestServersFinishAfterAPowerLossOfTheTrackerAndTheOrigin`. Its inputs are those of the first case of `TestMajorityBehindAPartitionIsIsolated`, so only one can pass, and the order of releases wins.
 With 48 servers and 50 MB, the first fix made `faults/trackers-down` take 1.146 floors instead of 1.144, and `faults/site-link-cut` 1.140 instead of 1.139 (one run each, on a shared machine).
 
-**Still open.** An agent that has yet to notice the loss of its stream, since any answer is older than the switch that follows it (`TestServerThatHasYetToNoticeAPartitionIsIsolated`). And a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
+**Third fix.** An open stream counted as an answer, although it outlasts a partition by 5 s or more, and a suspended tracker for ever. Once its release is verified, the agent now asks every tracker that has a leader, which answers after a Raft read.
+A rollback that exited before the end of the download therefore precedes the switch. Without an answer in 5 s, those trackers count as silent, and the peers decide.
+Closing the stream instead was rejected on paper: the handshakes would prolong the overload that delays the answer.
 
-**Tests.** `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerWithoutHooksFollowsOnlyARollback`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.
+**Cost of the third fix.** Each switch without a grant takes one round trip to a tracker and one within the group. While the trackers are suspended, it takes 5 s more and a quorum of the voters. A tracker of an earlier version cannot answer, so its open stream still counts.
+
+**Still open.** A rollback that commits between the answer and the switch is concurrent with it, and the server follows it on the next contact.
+Without the leader, the peers' answers count for a minute, so a second partition in that time goes unnoticed (`TestServerWithoutTheLeaderNoticesASecondPartition`). And a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
+
+**Tests.** `TestServerThatHasYetToNoticeAPartitionIsIsolated`, `TestServerWithAnOpenStreamActivatesNoReleaseThatWasWithdrawnBehindAPartition`, `TestServerFinishesWhileTheTrackerIsSuspended`, `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerWithoutHooksFollowsOnlyARollback`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.

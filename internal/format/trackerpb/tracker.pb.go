@@ -613,8 +613,10 @@ type NodeMessage struct {
 	// Replaces details if the node has more than 64 channels, and the same as in its last details on this stream.
 	DetailsChange *DetailsChange `protobuf:"bytes,60,opt,name=details_change,json=detailsChange,proto3" json:"details_change,omitempty"`
 	RereadResult  *RereadResult  `protobuf:"bytes,97,opt,name=reread_result,json=rereadResult,proto3" json:"reread_result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Requests a TrackerMessage.confirmation_number with this value, which rises within a process.
+	ConfirmationNumber uint64 `protobuf:"varint,104,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
@@ -731,6 +733,13 @@ func (x *NodeMessage) GetRereadResult() *RereadResult {
 	return nil
 }
 
+func (x *NodeMessage) GetConfirmationNumber() uint64 {
+	if x != nil {
+		return x.ConfirmationNumber
+	}
+	return 0
+}
+
 // DetailsChange is the difference between two Details.
 type DetailsChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -803,8 +812,10 @@ type Settings struct {
 	ProcessId uint64 `protobuf:"fixed64,31,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The recorded_at, in Unix microseconds, of the newest event of a rollout that a majority of the trackers has saved.
 	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The tracker answers NodeMessage.confirmation_number.
+	AnswersConfirmations bool `protobuf:"varint,104,opt,name=answers_confirmations,json=answersConfirmations,proto3" json:"answers_confirmations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -900,6 +911,13 @@ func (x *Settings) GetEventCheckpoint() int64 {
 	return 0
 }
 
+func (x *Settings) GetAnswersConfirmations() bool {
+	if x != nil {
+		return x.AnswersConfirmations
+	}
+	return false
+}
+
 // TrackerMessage travels from a tracker to a node. An absent field is unchanged.
 // A node applies settings last.
 type TrackerMessage struct {
@@ -924,10 +942,12 @@ type TrackerMessage struct {
 	// A Membership in one Zstandard frame, which precedes the entries of membership.
 	CompressedMembership []byte `protobuf:"bytes,70,opt,name=compressed_membership,json=compressedMembership,proto3" json:"compressed_membership,omitempty"`
 	// The limit for which the tracker ends the stream.
-	Refusal       string    `protobuf:"bytes,71,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Rereads       []*Reread `protobuf:"bytes,97,rep,name=rereads,proto3" json:"rereads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal string    `protobuf:"bytes,71,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Rereads []*Reread `protobuf:"bytes,97,rep,name=rereads,proto3" json:"rereads,omitempty"`
+	// With this message, the node has been sent every record that was committed before the NodeMessage with this confirmation_number arrived.
+	ConfirmationNumber uint64 `protobuf:"varint,104,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TrackerMessage) Reset() {
@@ -1042,6 +1062,13 @@ func (x *TrackerMessage) GetRereads() []*Reread {
 		return x.Rereads
 	}
 	return nil
+}
+
+func (x *TrackerMessage) GetConfirmationNumber() uint64 {
+	if x != nil {
+		return x.ConfirmationNumber
+	}
+	return 0
 }
 
 // Reread passes a command's rackswarm.replica.v1.RereadRequest on to the node.
@@ -1677,7 +1704,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
 	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembership\x12)\n" +
 	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\x12'\n" +
-	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\x8f\x05\n" +
+	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xc0\x05\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1692,10 +1719,11 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12!\n" +
 	"\fis_departing\x18\x1e \x01(\bR\visDeparting\x12J\n" +
 	"\x0edetails_change\x18< \x01(\v2#.rackswarm.tracker.v1.DetailsChangeR\rdetailsChange\x12G\n" +
-	"\rreread_result\x18a \x01(\v2\".rackswarm.tracker.v1.RereadResultR\frereadResult\"q\n" +
+	"\rreread_result\x18a \x01(\v2\".rackswarm.tracker.v1.RereadResultR\frereadResult\x12/\n" +
+	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\"q\n" +
 	"\rDetailsChange\x127\n" +
 	"\adetails\x18\x01 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12'\n" +
-	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\x97\x03\n" +
+	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xcc\x03\n" +
 	"\bSettings\x12@\n" +
 	"\x1creport_interval_milliseconds\x18\x01 \x01(\rR\x1areportIntervalMilliseconds\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -1707,7 +1735,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x1f \x01(\x06R\tprocessId\x12)\n" +
-	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\"\xec\x04\n" +
+	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\x123\n" +
+	"\x15answers_confirmations\x18h \x01(\bR\x14answersConfirmations\"\x9d\x05\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +
@@ -1722,7 +1751,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\vassignments\x182 \x01(\v2!.rackswarm.tracker.v1.AssignmentsR\vassignments\x123\n" +
 	"\x15compressed_membership\x18F \x01(\fR\x14compressedMembership\x12\x18\n" +
 	"\arefusal\x18G \x01(\tR\arefusal\x126\n" +
-	"\arereads\x18a \x03(\v2\x1c.rackswarm.tracker.v1.RereadR\arereads\"o\n" +
+	"\arereads\x18a \x03(\v2\x1c.rackswarm.tracker.v1.RereadR\arereads\x12/\n" +
+	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\"o\n" +
 	"\x06Reread\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12,\n" +

@@ -32,6 +32,7 @@ type testAgent struct {
 	credentials *credentialstest.Fleet
 	state       record.State // of the last record
 	stop        func()
+	leader      fakeConfirmer
 }
 
 // startTestAgent returns an agent that has yet to catch up. hooks maps its channels to their commands.
@@ -56,6 +57,7 @@ func (a *testAgent) start(config Config) {
 	require.NoError(a.t, err)
 	a.node = &node{config: config, store: store}
 	require.NoError(a.t, a.createComponents())
+	a.confirmer = &a.leader
 	a.getAssignment = func(channel string) (assignment rollout.Assignment, isCurrent bool) {
 		if active := a.ledger.GetNewest().GetState().GetChannel(channel).Active; active != nil {
 			assignment.GrantedPosition = active.Position

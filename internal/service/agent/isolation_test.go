@@ -152,12 +152,3 @@ func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
 		require.False(t, detectors["r0:0"].checkIsolation(false, true))
 	})
 }
-
-func TestServerThatHasYetToNoticeAPartitionIsIsolated(t *testing.T) {
-	network := newTestNetwork(t, 3, 1, fakeSession{})
-	network.isCut = func(a, b topology.Location) bool { return a != b }
-	network.giveRecord("r1:0", 1)
-	detector := newIsolationDetector(network.nodes["r1:0"], func() bool { return true })
-	require.True(t, detector.checkIsolation(false, true))
-	knownissue.ExpectFailure(t, "a server without hooks switches without any answer until its stream to the leader times out", !detector.checkIsolation(true, true))
-}

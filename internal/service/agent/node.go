@@ -90,7 +90,9 @@ type node struct {
 	role       role
 	// getAssignment is session.GetAssignment, unless a test replaces the controller.
 	getAssignment func(channel string) (assignment rollout.Assignment, isCurrent bool)
-	shutdown      <-chan struct{} // closed by a request to stop, but not by the failure of a component
+	// confirmer is session, unless a test replaces it.
+	confirmer ledgerConfirmer
+	shutdown  <-chan struct{} // closed by a request to stop, but not by the failure of a component
 
 	stateTimer fleetstatus.StateTimer
 }
@@ -182,7 +184,7 @@ func (n *node) createComponents() (err error) {
 		return err
 	}
 
-	n.getAssignment = n.session.GetAssignment
+	n.getAssignment, n.confirmer = n.session.GetAssignment, n.session
 
 	if n.ledger.AllowUnstored(); !config.Self.IsOrigin {
 		n.ledger.LimitSize(maxAgentLedgerSize)

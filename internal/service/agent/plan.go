@@ -27,8 +27,10 @@ type channelPlan struct {
 	needs     replica.Channel
 	linkedID  manifest.Digest // of the release that the symlink names
 	currentID manifest.Digest // of activationstate.State.Current
-	// hasUngrantedSwitch is the result of activationstate.View.HasUngrantedSwitch.
-	hasUngrantedSwitch bool
+	// ungranted is the assigned release if activationstate.View.HasUngrantedSwitch is true, or nil.
+	ungranted *record.Release
+	// needsConfirmation is set if the switch to ungranted depends on the trackers' leader, and not on the peers.
+	needsConfirmation bool
 	// usable has, by ID, the open releases that the activator may use once they are sealed. Each already requires the reread that is due.
 	usable map[manifest.Digest]*storage.Release
 }

@@ -72,10 +72,12 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 		next.channels, needs = append(next.channels, channel), append(needs, channel.needs)
 	}
 	next.replicas = r.replicas.Apply(ctx, needs)
-	hasController := slices.ContainsFunc(next.channels, func(channel *channelPlan) bool { return channel.inputs.HasController })
-	isIsolated := r.isolation.checkIsolation(hasController, slices.ContainsFunc(next.channels, func(channel *channelPlan) bool { return channel.hasUngrantedSwitch }))
+	hasController := slices.ContainsFunc(next.channels, func(channel *channelPlan) bool {
+		return channel.inputs.HasController && !channel.switcher.node.confirmer.IsConfirmationOverdue()
+	})
+	isIsolated := r.isolation.checkIsolation(hasController, slices.ContainsFunc(next.channels, func(channel *channelPlan) bool { return channel.ungranted != nil }))
 	for _, channel := range next.channels {
-		channel.inputs.IsIsolated = isIsolated
+		channel.inputs.IsIsolated, channel.needsConfirmation = isIsolated, hasController && channel.ungranted != nil
 	}
 	r.publishPlan(next)
 }
@@ -85,7 +87,9 @@ func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest
 	inputs := s.readInputs(state, heldDigests)
 	view := s.activator.GetMachine().Evaluate(inputs)
 	channel := &channelPlan{switcher: s, inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), linkedID: view.GetLinkedID(), currentID: view.Current.GetID()}
-	channel.hasUngrantedSwitch = view.HasUngrantedSwitch()
+	if view.HasUngrantedSwitch() {
+		channel.ungranted = view.Assigned
+	}
 	s.storeVariantMarks(view, state)
 	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, state.GetChannel(s.channel), time.Now())
 	return channel

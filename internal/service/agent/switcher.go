@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/storage"
@@ -27,11 +28,12 @@ type switcher struct {
 	// possibleHolder is activationstate.Inputs.PossibleHolder, or nil.
 	possibleHolder atomic.Pointer[string]
 
-	stop          func()         // awaits the activator; nil until that runs; owned by the reconciler's goroutine
-	gate          switchGate     // owned by the reconciler's goroutine
-	isMarkedWrong *bool          // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
-	variantNames  *[]string      // the last value that storeVariantMarks has stored; owned by the reconciler's goroutine
-	repairs       repairObserver // owned by the activator's goroutine
+	stop          func()             // awaits the activator; nil until that runs; owned by the reconciler's goroutine
+	gate          switchGate         // owned by the reconciler's goroutine
+	isMarkedWrong *bool              // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
+	variantNames  *[]string          // the last value that storeVariantMarks has stored; owned by the reconciler's goroutine
+	repairs       repairObserver     // owned by the activator's goroutine
+	confirmation  switchConfirmation // owned by the activator's goroutine
 }
 
 // readInputs returns the inputs for state, without IsCaughtUp and VerifiedIDs.
@@ -87,6 +89,11 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 		if _, isSwitchDue := planned.needs.RehashTimes[id]; isSwitchDue && release.PrepareSwitch(s.channel) || !isSwitchDue && release.IsSealed() {
 			inputs.VerifiedIDs = append(inputs.VerifiedIDs, id)
 		}
+	}
+	if planned.needsConfirmation && inputs.IsCaughtUp && slices.Contains(inputs.VerifiedIDs, planned.ungranted.GetID()) {
+		inputs.IsIsolated = !s.confirmation.checkSwitch(s.node.confirmer, planned.ungranted.Position, time.Now())
+	} else {
+		s.confirmation = switchConfirmation{}
 	}
 	return inputs
 }

@@ -49,9 +49,7 @@ func (t *Tracker) confirmSessions() (isComplete bool) {
 func (t *Tracker) runConfirmations(ctx context.Context) {
 	for t.confirmationRequests.Wait(ctx) {
 		startedAt := time.Now()
-		readContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)
-		err := t.group.ConfirmNewest(readContext)
-		cancel()
+		err := t.confirmNewest(ctx)
 		t.mutex.Lock()
 		if err == nil && startedAt.After(t.confirmation.validAt) && t.confirmation.hasRecord {
 			t.confirmation.validAt = startedAt
@@ -59,6 +57,13 @@ func (t *Tracker) runConfirmations(ctx context.Context) {
 		}
 		t.mutex.Unlock()
 	}
+}
+
+// confirmNewest succeeds once the ledger has every record that was committed before the call.
+func (t *Tracker) confirmNewest(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, groupWaitTimeout)
+	defer cancel()
+	return t.group.ConfirmNewest(ctx)
 }
 
 // isConfirmed requires t.mutex.

@@ -216,7 +216,7 @@ func (t *Tracker) updateSettings(isCaughtUp bool) {
 	settings := &trackerpb.Settings{
 		ReportIntervalMilliseconds: uint32(t.computeReportInterval().Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology, ProbeNumber: t.observation.probeNumber,
 		IsLedgerEmpty: !t.confirmation.hasRecord, IsGroupWorking: isCaughtUp && t.group.GetView().RecordError == nil,
-		ProcessId: t.group.GetProcessID(), EventCheckpoint: t.events.GetCheckpoint(),
+		ProcessId: t.group.GetProcessID(), EventCheckpoint: t.events.GetCheckpoint(), AnswersConfirmations: true,
 	}
 	if !proto.Equal(settings, t.settings) {
 		t.settings, t.unconfirmedSettings = settings, proto.CloneOf(settings)

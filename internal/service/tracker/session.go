@@ -267,6 +267,7 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 		t.recordDeparture(current)
 		return nil
 	}
+	t.switchConfirmations.addRequest(current, message.GetConfirmationNumber())
 	if table != nil && t.canMergeTable(current) {
 		if err := t.replica.mergeTable(table, current.digest); err != nil {
 			return fmt.Errorf("merge membership: %w", err)

@@ -83,6 +83,7 @@ type Tracker struct {
 	histories            chan [][]byte // newest first
 	reconcileRequests    wakeup.Signal
 	confirmationRequests wakeup.Signal
+	switchConfirmations  switchConfirmations
 	caughtUp             chan struct{} // closed by reconcile
 	saveMutex            sync.Mutex    // orders the writes of filePath; taken before mutex
 	sessionGate          sync.Mutex    // see lockWithLowPriority
@@ -135,6 +136,7 @@ func New(config Config) (*Tracker, error) {
 		histories:            make(chan [][]byte, maxQueuedHistoryCount),
 		reconcileRequests:    wakeup.NewSignal(),
 		confirmationRequests: wakeup.NewSignal(),
+		switchConfirmations:  switchConfirmations{requests: wakeup.NewSignal()},
 		caughtUp:             make(chan struct{}),
 		startedAt:            time.Now(),
 		nodes:                map[string]*node{},
@@ -199,6 +201,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	workers.Go(func() { t.runReconciler(ctx) })
 	workers.Go(func() { t.runAddressProbes(ctx) })
 	workers.Go(func() { t.runConfirmations(ctx) })
+	workers.Go(func() { t.runSwitchConfirmations(ctx, t.confirmNewest) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })
 	workers.Go(func() { t.runLagProbes(ctx) })

@@ -59,7 +59,13 @@ func (s *Session) GetAssignment(channelName string) (assignment rollout.Assignme
 }
 
 func (s *stream) setAssignments(assignments *trackerpb.Assignments) {
-	if s.session.assignments.replace(s, assignments); s.session.config.OnAssignments != nil {
-		s.session.config.OnAssignments()
+	s.assignments.Store(assignments)
+	s.session.assignments.replace(s, assignments)
+	s.session.notifyAssignments()
+}
+
+func (s *Session) notifyAssignments() {
+	if s.config.OnAssignments != nil {
+		s.config.OnAssignments()
 	}
 }

@@ -62,7 +62,7 @@ type Config struct {
 	// OnFleet receives the persisted membership when Run starts, then every
 	// change. The fleet always contains Self. Calls are serialized.
 	OnFleet func(*topology.Fleet)
-	// OnAssignments, if not nil, is called after the result of GetAssignment may have changed. It must not block.
+	// OnAssignments, if not nil, is called after the result of GetAssignment, IsConfirmed or IsConfirmationOverdue may have changed. It must not block.
 	OnAssignments func()
 	ExternalTable ExternalTable // nil in an agent or an origin
 	Logger        *slog.Logger
@@ -75,6 +75,7 @@ type Session struct {
 	streams             atomic.Pointer[[]*stream]
 	records             recordQueue
 	assignments         assignmentTable
+	confirmations       confirmationTable
 	saveRequests        wakeup.Signal
 	caughtUp            chan struct{}
 	markCaughtUp        func()
@@ -114,6 +115,7 @@ func NewSession(config Config) (*Session, error) {
 		self:            config.Self,
 		records:         recordQueue{ledger: config.Ledger, changes: wakeup.NewSignal()},
 	}
+	session.confirmations.onTimeout = session.notifyAssignments
 	session.awaitsFirstRecord = config.Ledger.GetNewest() == nil
 	session.markCaughtUp = sync.OnceFunc(func() { close(session.caughtUp) })
 	session.markRecordConfirmed = sync.OnceFunc(func() { close(session.recordConfirmed) })
@@ -184,9 +186,10 @@ func (s *Session) IsConnected() bool {
 // HasSilentMajority reports whether most members of the group neither answer nor refuse connections, and so may commit records behind a partition.
 func (s *Session) HasSilentMajority() bool {
 	group := s.config.Ledger.GetNewest().GetState().Trackers
-	silentCount := len(group.Addresses)
+	silentCount, isOverdue := len(group.Addresses), s.IsConfirmationOverdue()
 	for _, trackerStream := range s.listStreams() {
-		if group.HasMember(trackerStream.address) && (trackerStream.isConnected.Load() || trackerStream.hasExited.Load()) {
+		isAnswering := trackerStream.isConnected.Load() && (!isOverdue || !trackerStream.hasController())
+		if group.HasMember(trackerStream.address) && (isAnswering || trackerStream.hasExited.Load()) {
 			silentCount--
 		}
 	}

@@ -75,6 +75,8 @@ type stream struct {
 	isConnected   atomic.Bool
 	hasExited     atomic.Bool   // the host has refused the last dial
 	encoder       reportEncoder // owned by the writer
+	// assignments are the last ones of the open connection, or nil.
+	assignments atomic.Pointer[trackerpb.Assignments]
 	// processIDs are those of the last trackers at address, oldest first. The writer owns them.
 	processIDs []uint64
 }
@@ -171,6 +173,8 @@ type connection struct {
 	reportTimer *time.Timer
 	// isReportAdvanced is set while reportTimer stands in for a rate-limited urgent report.
 	isReportAdvanced bool
+	// These are the last confirmation numbers that the node has sent and received.
+	requestedNumber, answeredNumber uint64
 }
 
 // serve handles messages and sends reports until either fails.
@@ -236,6 +240,9 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			}
 			err = c.sendUrgentReport(limiter)
 		}
+		if err == nil {
+			err = c.advanceConfirmation()
+		}
 	}
 	return err
 }
@@ -268,6 +275,7 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 		c.applySettings(settings)
 	}
 	c.checkCaughtUp()
+	c.answeredNumber = max(c.answeredNumber, message.GetConfirmationNumber())
 
 	if after := message.GetRecordsRequest(); after != nil {
 		response.Envelopes = trackerpb.NewRecords(c.session.config.Ledger.ListEntries(), record.DecodePosition(after)).GetEnvelopes()
@@ -372,6 +380,8 @@ func (c *connection) sendReport(message *trackerpb.NodeMessage, isTableRequested
 	var inventory *trackerpb.Inventory
 	inventory, message.Membership = c.session.getInventory(isTableRequested)
 	c.encoder.encode(message, &report, inventory)
+	message.ConfirmationNumber = c.getConfirmationNumber()
+	c.requestedNumber = message.GetConfirmationNumber()
 	if forks := c.session.config.Ledger.ListForks(); message.GetHello() == nil && !slices.Equal(forks, c.sentForks) {
 		c.sentForks = forks
 		for _, fork := range forks {
