@@ -15,5 +15,3 @@ It makes no server continuous meanwhile, so a second restart proves nothing eith
 A snapshot of a virtual machine's memory, and a rollback of a mounted file system, keep the mount.
 
 **Tests.** `TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed`, `TestServersFinishAfterTheOriginIsLostAndEveryHostHasRebooted`, `TestRemountedDisksAcceptNoRecordUntilTheOriginAnswers`, `TestResumptionFindsEveryConfirmedRecord`.
-
-**Expected failure.** `TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince`: until a command has named voters, departed servers are not awaited. Awaiting them [blocked the upgrade](retired-servers-blocked-a-restart.md) of a fleet with retired servers.

@@ -154,16 +154,17 @@ func (p Poll) CheckResumption(hasIntactDisks bool) error {
 			return fmt.Errorf("their disks were empty or restored, %w", err)
 		}
 		return nil
-	case p.canResumeWithoutOrigins(count):
+	case p.canResumeWithoutOrigins(count), !count.areNamed && p.canResumeWithoutVoters(count):
 		return nil
 	default:
-		return p.CheckOriginRecords()
+		return p.CheckQuorum()
 	}
 }
 
 // CheckOriginRecords is CheckResumption for intact disks that may be older snapshots, and so lack a record that an origin alone has confirmed.
 func (p Poll) CheckOriginRecords() error {
-	if count := p.countAnswers(); p.hasRecord() && !count.areNamed && p.canResumeWithoutVoters(count) {
+	count := p.countAnswers()
+	if p.Newest.Voters.HasOnlyWitnesses() && count.hasBothRoles() && p.canResumeWithoutVoters(count) {
 		return nil
 	}
 	return p.CheckQuorum()

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestQuorumAtEachThreshold(t *testing.T) {
@@ -84,5 +83,5 @@ func TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince(t *testing.T) {
 		Newest: record.State{Position: record.Position{Sequence: 1}},
 		Nodes:  []Node{{Name: "a", IsOptional: true}, {Name: "b", IsOptional: true}, {Name: "c", HasAnswered: true}, {Name: "origin", IsOrigin: true, HasAnswered: true}},
 	}
-	knownissue.ExpectFailure(t, "until a command has named voters, a tracker on a snapshot does not await the servers that it knows as departed", poll.CheckOriginRecords() == nil)
+	require.ErrorContains(t, poll.CheckOriginRecords(), "have not answered: a, b")
 }

@@ -116,12 +116,12 @@ func RestoreVoters(state *record.State, dropped record.Voters) {
 
 // ReplaceVoters gives voters to next, the state of a child of a record for which Copies.CanReplaceVoters is true.
 func ReplaceVoters(next *record.State, voters record.Voters) {
-	previous := next.Voters
+	previous, isUpgrade := next.Voters, next.Voters.HasOnlyWitnesses()
 	if previous.IsEmpty() { // Every known node has counted so far.
 		previous.OriginNames, previous.ServerNames = voters.OriginNames, voters.ServerNames
 		previous = omitUnlistedWitnesses(previous)
 	}
-	if next.Voters, next.PreviousVoters, next.VotersPosition = voters, previous, next.Position; previous.Equal(voters) {
+	if next.Voters, next.PreviousVoters, next.VotersPosition = voters, previous, next.Position; previous.Equal(voters) && !isUpgrade { // See CheckUpgradeCopies.
 		next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Position{}
 	}
 }
