@@ -152,3 +152,60 @@ func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
 		require.False(t, detectors["r0:0"].checkIsolation(false, true))
 	})
 }
+
+func TestOnlyARecentDirectAnswerShowsThatAVoterIsContinuous(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		groupConfirmed := make(chan struct{})
+		close(groupConfirmed)
+		network := newTestNetwork(t, 1, 3, fakeSession{})
+		self, voter, relay := network.nodes["r0:0"], network.nodes["r0:1"], network.nodes["r0:2"]
+		voter.session = fakeSession{groupConfirmed: groupConfirmed}
+		origin := topology.Member{Name: "origin", Address: "origin", IsOrigin: true}
+		fleet := topology.NewFleet(append(slices.Clone(self.peers.getFleet().ListMembers()), origin), nil)
+		for name, node := range network.nodes {
+			node.peers.setFleet(fleet)
+			network.giveRecord(name, 1)
+			close(node.recordConfirmed)
+		}
+		detector := newIsolationDetector(self, func() bool { return true })
+		requestAnswer := func(from, to *gossip) {
+			time.Sleep(time.Second)
+			require.True(t, newIsolationDetector(from, nil).requestAnswer(t.Context(), to.peers.getSelf(), false))
+		}
+		relayAnswer := func() {
+			requestAnswer(relay, voter)
+			requestAnswer(self, relay)
+		}
+		relayAnswer()
+		require.True(t, detector.checkIsolation(false, true), "a relayed answer shows no continuity")
+		requestAnswer(self, voter)
+		require.False(t, detector.checkIsolation(false, true))
+		relayAnswer()
+		require.False(t, detector.checkIsolation(false, true), "nor does it end any")
+		time.Sleep(maxAnswerAge)
+		relayAnswer()
+		require.True(t, detector.checkIsolation(false, true), "or renew it")
+
+		requestAnswer(self, voter)
+		time.Sleep(time.Second)
+		detector.checkIsolation(true, true)
+		require.True(t, detector.checkIsolation(false, true))
+		relayAnswer()
+		require.True(t, detector.checkIsolation(false, true), "the direct answer precedes the last contact with the controller")
+	})
+}
+
+func TestServerWithoutTheLeaderNoticesASecondPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 3, 1, fakeSession{})
+		for name := range network.nodes {
+			network.giveRecord(name, 1)
+		}
+		detector := newIsolationDetector(network.nodes["r0:0"], func() bool { return true })
+		require.True(t, detector.requestAnswer(t.Context(), network.nodes["r1:0"].peers.getSelf(), false))
+		require.False(t, detector.checkIsolation(false, true))
+		network.isCut = func(a, b topology.Location) bool { return a != b }
+		time.Sleep(maxAnswerAge / 2)
+		knownissue.ExpectFailure(t, "a server without the trackers' leader switches on answers from before a second partition", !detector.checkIsolation(false, true))
+	})
+}
