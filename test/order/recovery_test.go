@@ -132,7 +132,15 @@ func TestRecoveryKeepsTheStagedReleaseOfTheSelectedHistory(t *testing.T) {
 // while the other sites have recovered with a new tracker. Their nodes list only that one.
 func splitFleet(t *testing.T, runIsolated func(*fleet), recoveryArgs ...string) (f *fleet, isolated []*node) {
 	t.Helper()
-	f = startFleet(t, layout{siteCount: 3, trackerCount: 1, originCount: 2, agentsPerSite: 1})
+	f = startFleet(t, splitLayout)
+	return f, f.splitSites(runIsolated, recoveryArgs...)
+}
+
+var splitLayout = layout{siteCount: 3, trackerCount: 1, originCount: 2, agentsPerSite: 1}
+
+// splitSites is splitFleet for a running fleet with splitLayout.
+func (f *fleet) splitSites(runIsolated func(*fleet), recoveryArgs ...string) (isolated []*node) {
+	f.tb.Helper()
 	isolated = []*node{f.trackers[0], f.origins[0], f.agents[0]}
 	others := slices.Concat(f.origins[1:], f.agents[1:])
 	killNodes(others...)
@@ -140,8 +148,8 @@ func splitFleet(t *testing.T, runIsolated func(*fleet), recoveryArgs ...string) 
 	killNodes(isolated...)
 	f.replaceTracker(1)
 	restartWith(f.trackers, others...)
-	f.runCommand(1, append([]string{"trackers", "recover"}, recoveryArgs...)...).RequireSuccess(t)
-	return f, isolated
+	f.runCommand(1, append([]string{"trackers", "recover"}, recoveryArgs...)...).RequireSuccess(f.tb)
+	return isolated
 }
 
 func TestReturningSiteReportsItsOwnHistory(t *testing.T) {

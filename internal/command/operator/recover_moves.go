@@ -120,10 +120,10 @@ func (c *channelEdit) moveReleasesAbove(lastActivation record.Position, hasChoic
 	return moves
 }
 
-// updateMoves ranks each of selectedPositions among the releases of moves, which is a result of moveReleasesAbove.
-func (c *channelEdit) updateMoves(selectedPositions []record.Position, moves []record.Move) {
-	var updated []record.Move
-	for _, from := range selectedPositions {
+// updateMoves ranks each activation of the selected history among the releases of moves, which is a result of moveReleasesAbove.
+func (c *channelEdit) updateMoves(inputs recoveryInputs, moves []record.Move) {
+	var updated, repeated []record.Move
+	for _, from := range listSelectedPositions(inputs.selected, inputs.records, c.next.ActionChannel) {
 		to := c.TranslatePosition(from)
 		switch index := slices.IndexFunc(moves, func(move record.Move) bool { return move.From.Compare(to) <= 0 }); {
 		case index < 0, moves[index].From == moves[index].To:
@@ -132,9 +132,17 @@ func (c *channelEdit) updateMoves(selectedPositions []record.Position, moves []r
 		default:
 			to = moves[index].To.GetPlanRollbackPosition()
 		}
-		if move := (record.Move{From: from, To: to}); to.Compare(from) > 0 && len(updated) < record.MaxMoveCount && !slices.Contains(updated, move) {
+		move := record.Move{From: from, To: to}
+		if to.Compare(from) <= 0 || len(updated) == record.MaxMoveCount || slices.Contains(updated, move) {
+			continue
+		}
+		switch inputs.findActivationSource(c.next.ActionChannel, from) {
+		case sourceAny:
 			updated = append(updated, move)
+		case sourceSelectedCanaries: // See record.Channel.IsRankUnconditional.
+			updated, repeated = append(updated, move), append(repeated, move)
+		case sourceDiscarded:
 		}
 	}
-	c.Moves = updated
+	c.Moves = slices.Concat(updated, repeated[:min(len(repeated), record.MaxMoveCount-len(updated))])
 }

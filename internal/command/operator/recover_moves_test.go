@@ -8,7 +8,6 @@ import (
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/test/knownissue"
 )
 
 // deployRelease makes a release active with a plan whose fallback is the recent release v1.
@@ -96,9 +95,7 @@ func TestServerLeavesADiscardedPromotionDuringAPlan(t *testing.T) {
 	staged, discarded := selected.getTarget(), selected.forkEpoch()
 	discarded.Channels[record.DefaultChannel] = record.Channel{Active: staged, Recent: discarded.GetChannel(record.DefaultChannel).Recent}
 	recovered := selected.deployRelease("v3").discardHistory(t, discarded)
-	actual := recovered.selectNextRelease(staged, recovered.getTarget())
-	require.Contains(t, []string{"", "v1"}, actual)
-	knownissue.ExpectFailure(t, "a server keeps v2, which only the discarded history has activated, while the plan withholds v3", actual == "")
+	require.Equal(t, "v1", recovered.selectNextRelease(staged, recovered.getTarget()))
 }
 
 func TestCanaryThatTheRecordOmitsKeepsItsReleaseAfterARecovery(t *testing.T) {
@@ -106,9 +103,10 @@ func TestCanaryThatTheRecordOmitsKeepsItsReleaseAfterARecovery(t *testing.T) {
 	running := selected.getTarget()
 	selected.commitRelease(record.DefaultChannel, "v3", "3", true) // The canary is absent, so EarlierCanaries omits it.
 	require.Empty(t, selected.selectNextRelease(running, &record.Release{}))
-	actual := selected.discardHistory(t, selected.forkEpoch().publishRelease("x", "x")).selectNextRelease(running, &record.Release{})
-	require.Contains(t, []string{"", "v1"}, actual)
-	knownissue.ExpectFailure(t, "a canary of the selected history returns from v2 to v1", actual == "v1")
+	for _, name := range []string{"x", "y"} {
+		selected = selected.discardHistory(t, selected.forkEpoch().publishRelease(name, name))
+		require.Empty(t, selected.selectNextRelease(running, &record.Release{}), "after %s is discarded", name)
+	}
 }
 
 func TestRecoveryMovesOnlyTheFallbackOfALaterHistory(t *testing.T) {

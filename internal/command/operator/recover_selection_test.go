@@ -30,6 +30,7 @@ func (h *testHistory) commitRelease(channelName, name, content string, isStaged 
 		channel.Active, channel.Staged, channel.Canaries = &release, nil, nil
 	}
 	channel.Recent = slices.Insert(channel.Recent, 0, release)
+	channel.Recent[0].IsOnlyStaged = isStaged
 	h.Channels[channelName], h.Names = channel, h.Names.Bind(channelName, release)
 	return h
 }

@@ -36,7 +36,7 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 			lastActivation = selectHigherPosition(lastActivation, computeActivationBound(selected, name))
 		}
 		problems = append(problems, editChannel(name, func(channel *channelEdit) error {
-			return channel.discardVersions(selected, versions, releaseNames[name], lastActivation, options)
+			return channel.discardVersions(recoveryInputs{selected: selected, discarded: discarded, records: options.records}, versions, releaseNames[name], lastActivation, options)
 		})(next))
 	}
 	next.Names = next.Names.MarkDiscarded(selected.State.Names, discardedNames, next.Position)
@@ -48,9 +48,9 @@ func discardHistories(next *record.State, selected *record.Record, heads []*reco
 }
 
 // discardVersions adds the releases of versions to c, and activates the one called releaseName, unless that is empty.
-// selected is the head of the history of c. Servers may have activated releases up to lastActivation.
-func (c *channelEdit) discardVersions(selected *record.Record, versions []record.Channel, releaseName string, lastActivation record.Position, options RecoveryOptions) error {
-	own := c.Channel
+// inputs.selected is the head of the history of c. Servers may have activated releases up to lastActivation.
+func (c *channelEdit) discardVersions(inputs recoveryInputs, versions []record.Channel, releaseName string, lastActivation record.Position, options RecoveryOptions) error {
+	own, selected := c.Channel, inputs.selected
 	allVersions := append([]record.Channel{own}, versions...)
 	releases := c.bindReleases(allVersions)
 	if releaseName != "" {
@@ -70,7 +70,7 @@ func (c *channelEdit) discardVersions(selected *record.Record, versions []record
 		c.Staged.IsRollback = false
 	}
 	c.endPublications(allVersions)
-	c.updateMoves(listSelectedPositions(selected, options.records, c.next.ActionChannel), c.moveReleasesAbove(lastActivation, releaseName != ""))
+	c.updateMoves(inputs, c.moveReleasesAbove(lastActivation, releaseName != ""))
 	if releaseName != "" {
 		c.keepLastRollback(own)
 	}

@@ -114,10 +114,11 @@ func (p *pass) renameRollouts() {
 }
 
 // RankActivation is channel.TranslatePosition for an activation on member. A promotion or a new canary keeps the position of a
-// staged release, so an activation above all candidates of member is that of a discarded history, and keeps its position.
+// staged release, so an activation above all candidates of member may be that of a discarded history. It then keeps its position.
 func RankActivation(channel record.Channel, member topology.Member, position record.Position) record.Position {
 	rank := channel.TranslatePosition(position)
-	if rank != position && slices.ContainsFunc(ListCandidates(channel, member), func(release *record.Release) bool { return release.Position.Compare(rank) >= 0 }) {
+	isAtOrAboveRank := func(release *record.Release) bool { return release.Position.Compare(rank) >= 0 }
+	if rank != position && (channel.IsRankUnconditional(position) || slices.ContainsFunc(ListCandidates(channel, member), isAtOrAboveRank)) {
 		return rank
 	}
 	return position

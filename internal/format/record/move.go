@@ -26,6 +26,14 @@ func (c Channel) TranslatePosition(position Position) Position {
 	return position
 }
 
+// IsRankUnconditional reports whether Moves lists position twice. Then no discarded history has activated that staged release,
+// so every server that has activated it was a canary of the selected history. Unlike a new field, the repetition survives
+// the publishers of earlier versions, which must not change other channels.
+func (c Channel) IsRankUnconditional(position Position) bool {
+	index := slices.IndexFunc(c.Moves, func(move Move) bool { return move.From == position })
+	return index >= 0 && slices.Contains(c.Moves[index+1:], c.Moves[index])
+}
+
 // IsMoved reports whether a recovery has given r its position, and no command has selected r in that record or since.
 func (r *Release) IsMoved() bool {
 	return r.ContinuedPosition != Position{} && r.SelectedPosition.Compare(r.Position) < 0
