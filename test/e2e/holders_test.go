@@ -253,10 +253,10 @@ func startFleetWithInterleavedReleases(t *testing.T, kind string, fileSize, chan
 
 func TestOriginEvictsOnlyIfTheFileSystemFreesTheSpace(t *testing.T) {
 	t.Parallel()
-	for kind, fileSize := range map[string]int{"btrfs": 128 << 10, "ext4": 4 << 10} {
+	for _, kind := range []string{"btrfs", "ext4"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			fleet, publishChange := startFleetWithInterleavedReleases(t, kind, fileSize, 4<<20)
+			fleet, publishChange := startFleetWithInterleavedReleases(t, kind, 4<<10, 4<<20)
 			publishChange(3).RequireFailure(t, 1, "disk is full")
 			waitForHeldReleases(t, fleet, "v1", "v2")
 		})

@@ -2,10 +2,6 @@ package e2e
 
 import (
 	"testing"
-
-	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestUploadWaitsForTheSpaceOfAPublisherThatWasKilledBeforeItsCommit(t *testing.T) {
@@ -29,11 +25,9 @@ func TestUploadWaitsForTheSpaceOfAPublisherThatWasKilledBeforeItsCommit(t *testi
 func TestConsentOnBtrfsEvictsAReleaseWhoseSpaceOnlyARewriteFrees(t *testing.T) {
 	t.Parallel()
 	fleet, publishChange := startFleetWithInterleavedReleases(t, "btrfs", 128<<10, 2<<20)
-	result := publishChange(3)
-	if result.ExitCode != 0 {
-		require.Contains(t, result.Stderr, "disk is full")
-		waitForHeldReleases(t, fleet, "v1", "v2")
-	}
-	// TestOriginOnBtrfsRecoversTheSpaceOfAReleaseThatItNoLongerRetains shows that v3 fits without v1.
-	knownissue.ExpectFailure(t, "on Btrfs, --allow-eviction refuses an upload for which an eviction and a rewrite would make room", result.ExitCode != 0)
+	publishChange(3).RequireSuccess(t)
+	waitForHeldReleases(t, fleet, "v2", "v3")
+	fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilServers("has activated v3", func(server ServerStatus) bool { return server.ActiveRelease == "v3" })
+	fleet.MustRun("rollback", "v2", "--wait")
 }

@@ -39,7 +39,7 @@ func (s *Store) MeasureUploadSpace(consent retention.EvictionConsent) (available
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	_ = s.reclaimSpace(context.Background()) // Run reports a failure.
-	usage := s.measureGuaranteedUsage(0)
+	usage := s.measureGuaranteedUsage(0, true)
 	usage.markLastCopies(consent, nil)
 	return usage.computeAvailableBytes(retention.ClassUpload)
 }
@@ -161,10 +161,10 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 func (v *View) planWithEvidence(neededBytes, extraBytes int64) (usage *diskUsage, deleted []int, err error) {
 	s := v.store
 	s.mutex.Lock()
-	isCommitted := s.policy.GetManifestPriority(v.id).Class == retention.ClassPinned
+	isCommitted, isReserveWritable := s.policy.GetManifestPriority(v.id).Class == retention.ClassPinned, v.unusableBytes == 0
 	s.mutex.Unlock()
 	s.compactPacks(neededBytes + extraBytes)
-	usage = s.measureGuaranteedUsage(neededBytes)
+	usage = s.measureGuaranteedUsage(neededBytes, isReserveWritable)
 	if deleted, err = v.planDeletions(usage, extraBytes); !slices.ContainsFunc(deleted, usage.isCommitted) {
 		return usage, deleted, err
 	}

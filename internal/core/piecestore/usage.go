@@ -48,8 +48,9 @@ func getRecordSpace(pieceSize int) retention.Space {
 func (s *Store) measureUsage(neededBytes int64) *diskUsage { return s.buildUsage(neededBytes, nil) }
 
 // measureGuaranteedUsage is measureUsage with a lower bound of what the deletion of rollback releases frees.
-func (s *Store) measureGuaranteedUsage(neededBytes int64) *diskUsage {
-	return s.buildUsage(neededBytes, s.measurePacks())
+// isReserveWritable is false once the file system has refused a write for which it shows space.
+func (s *Store) measureGuaranteedUsage(neededBytes int64, isReserveWritable bool) *diskUsage {
+	return s.buildUsage(neededBytes, s.measurePacks(isReserveWritable))
 }
 
 func (s *Store) buildUsage(neededBytes int64, packSpaces map[*pack]*packSpace) *diskUsage {
@@ -144,6 +145,9 @@ func (u *diskUsage) listAllocationsLocked() {
 		allocations.Add(allocation)
 	}
 	for _, space := range u.packSpaces {
+		for _, allocation := range space.takeGroupAllocations() {
+			allocations.Add(allocation)
+		}
 		allocations.Add(space.getRemainder())
 	}
 	for _, view := range u.store.openViews {
