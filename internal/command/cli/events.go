@@ -21,6 +21,8 @@ type eventsCommand struct {
 	Follow bool     `help:"Keep printing new events until interrupted; with --json, one event per line."`
 	After  *string  `help:"Start after the event with this ID." placeholder:"ID"`
 	Since  duration `help:"Start with the events recorded within this time, such as 24h. Default: every retained event." placeholder:"DURATION"`
+
+	isPrinted map[string]bool // by event ID; the result of readPrintedIDs
 }
 
 // followsEvents reports whether args, which the parser has refused with parseErr, select a stream of events. That has no result document.
@@ -37,7 +39,18 @@ func (c *eventsCommand) Run(ctx context.Context, environment *environment) error
 	if c.Follow && c.JSON { // No result document may follow the events of an earlier run in one file, whatever fails.
 		output = environment.takeJSONOutput()
 		encoder := json.NewEncoder(lineWriter{output})
-		printEvent = func(event *events.Event) error { return encoder.Encode(event) }
+		printEvent = func(event *events.Event) error {
+			if c.isPrinted[event.ID] {
+				return nil
+			}
+			return encoder.Encode(event)
+		}
+		if c.getAfter() != "" {
+			var err error
+			if c.isPrinted, err = readPrintedIDs(output); err != nil {
+				environment.warnf("cannot read the output file, so events may be repeated or omitted if the trackers have lost their disks: %v", err)
+			}
+		}
 	}
 	// A failed command substitution is empty. Only an empty output cannot have the retained events already.
 	if _, size, isFile := statRegularFile(output); c.After != nil && *c.After == "" && (!isFile || size > 0) {
@@ -115,7 +128,7 @@ func (c *eventsCommand) skipEarlierEvents(retained []*events.Event) ([]*events.E
 		if index < 0 {
 			return nil, fmt.Errorf("--after %q: no tracker that answered has this event; if it has expired, later ones may have too, so omit --after", *c.After)
 		}
-		retained = retained[index+1:]
+		retained = append(listUnprintedEvents(retained[:index+1], c.isPrinted), retained[index+1:]...)
 	}
 	return slices.DeleteFunc(retained, func(event *events.Event) bool {
 		return c.Since > 0 && time.Since(event.RecordedAt) > time.Duration(c.Since)

@@ -99,9 +99,15 @@ func (x *Index) LinkEvent(event *Event, now time.Time) {
 	}
 }
 
+// gapIDPrefix precedes the ID of an event in that of the result of FindGap.
+const gapIDPrefix = "gap-"
+
+// IsGapBefore reports whether e is the result of FindGap for next.
+func (e *Event) IsGapBefore(next *Event) bool { return e.ID == gapIDPrefix+next.ID }
+
 // FindGap returns the TypeGap that precedes event if x lacks one of its predecessors, or else nil.
 func (x *Index) FindGap(event *Event) *Event {
-	gap := &Event{ID: "gap-" + event.ID, Type: TypeGap, RecordedAt: event.RecordedAt}
+	gap := &Event{ID: gapIDPrefix + event.ID, Type: TypeGap, RecordedAt: event.RecordedAt}
 	switch {
 	case event.PreviousID != "" && !x.ids[event.PreviousID]:
 		gap.Detail = "the events up to " + event.PreviousID + " have expired, or are lost"
