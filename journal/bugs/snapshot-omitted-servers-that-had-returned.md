@@ -15,4 +15,4 @@ The first record with voters keeps its previous ones even if they are equal, sin
 **Cost.** Between the upgrade and an operator's first confirmed command, a command is `unknown` while both an origin and a server are missing. After a new mount in that time, commands wait for an origin and a server, or for an ordinary quorum.
 A fleet whose record has neither voters nor witnesses awaits departed servers after a new mount, if they are half of all.
 
-**Tests.** `TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince`, `TestSnapshotFromBeforeTheFirstVotersFindsEveryConfirmedRecord`, `TestFirstCommandAfterAnUpgradeNeedsEveryOriginOrEveryServer`, `TestUpgradeAwaitsNoRetiredNode`.
+**Tests.** `TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince`, `TestSnapshotFromBeforeTheFirstVotersFindsEveryConfirmedRecord`, `TestFirstCommandAfterAnUpgradeNeedsEveryOriginOrEveryServer`, `TestUpgradeAwaitsNoRetiredNode`, and with the fifth version's binary and a loop device `TestReturnedServersConfirmNoCommandThatASnapshotFromBeforeTheUpgradeWouldLose`.
