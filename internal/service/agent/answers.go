@@ -14,7 +14,7 @@ import (
 type answer struct {
 	answeredAt  time.Time
 	hasLostDisk bool
-	// continuousAt is the time of the last direct answer, if that had witness.Node.IsContinuous. A relayed answer cannot show that.
+	// continuousAt is the time of an answer that had witness.Node.IsContinuous, or zero. The fifth version relays answers without that.
 	continuousAt time.Time
 }
 
@@ -39,7 +39,11 @@ func (s *mergedSet) addAnswers(response *agentpb.GossipResponse, requestedAt tim
 	}
 	for _, relayed := range response.GetAnswers() {
 		answeredAt := requestedAt.Add(-time.Duration(relayed.GetAgeMilliseconds()) * time.Millisecond)
-		addAnswer(relayed.GetNameHash(), answer{answeredAt: answeredAt, continuousAt: s.answers[relayed.GetNameHash()].continuousAt})
+		added := answer{answeredAt: answeredAt, continuousAt: s.answers[relayed.GetNameHash()].continuousAt}
+		if relayed.GetIsContinuous() {
+			added.continuousAt = answeredAt
+		}
+		addAnswer(relayed.GetNameHash(), added)
 	}
 	nameHash, direct := xxhash.Sum64String(response.GetNodeName()), answer{answeredAt: requestedAt, hasLostDisk: hasLostDisk}
 	if response.GetIsCaughtUp() && !response.GetLacksGroupConfirmation() {
@@ -61,7 +65,7 @@ func (s *mergedSet) listAnswers(maxAgeMilliseconds int64) (answers []*agentpb.An
 	defer s.mutex.Unlock()
 	for nameHash, known := range s.answers {
 		if age := time.Since(known.answeredAt).Milliseconds() + 1; age <= maxAgeMilliseconds && !known.hasLostDisk {
-			answers = append(answers, &agentpb.Answer{NameHash: nameHash, AgeMilliseconds: age})
+			answers = append(answers, &agentpb.Answer{NameHash: nameHash, AgeMilliseconds: age, IsContinuous: known.continuousAt.Equal(known.answeredAt)})
 		}
 	}
 	return answers

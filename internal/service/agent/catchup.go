@@ -115,7 +115,7 @@ func (g *gossip) buildPoll() witness.Poll {
 		}
 		poll.Nodes = append(poll.Nodes, witness.Node{
 			Name: member.Name, IsOrigin: member.IsOrigin, IsEphemeral: g.session.IsEphemeral(member.Name),
-			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk, IsContinuous: !found.continuousAt.IsZero(),
+			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk, IsContinuous: !found.continuousAt.Before(g.startedAt),
 		})
 	}
 	poll.Newest = g.ledger.GetNewest().GetState() // Read last: it includes the records of every answer.

@@ -1,16 +1,22 @@
 package agent
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/witness"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/support/wakeup"
+	"rackswarm/test/knownissue"
 )
 
 // restartNode gives every node the first record, marks all but one as caught up, and starts the catch-up of that one.
@@ -166,4 +172,70 @@ func TestServersOfANewFleetConfirmItsFirstRecordWithoutATracker(t *testing.T) {
 			require.Equal(t, expected, network.nodes["r0:0"].isCaughtUp())
 		})
 	}
+}
+
+// restartAllButSurvivor returns how many servers of a large fleet without trackers and origins have yet to catch up after 20 s.
+func restartAllButSurvivor(t *testing.T, isSurvivorVoter bool) (waitingCount int) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		network, voters := newTestNetwork(t, 12, 20, fakeSession{}), record.Voters{OriginNames: []string{"origin"}, WitnessNames: []string{"origin"}}
+		members := network.nodes["r0:0"].peers.getFleet().ListMembers()
+		for index := range record.MaxVoterCount {
+			voters.ServerNames = append(voters.ServerNames, members[7*index].Name)
+		}
+		slices.Sort(voters.ServerNames)
+		survivor := network.nodes[members[1].Name]
+		if isSurvivorVoter {
+			survivor = network.nodes[members[0].Name]
+		}
+		signed, err := record.Sign(network.credentials.Operator, record.State{
+			FleetID: network.credentials.Operator.GetFleetID(), Position: record.Position{Generation: 1, Sequence: 1}, Action: record.ActionResume, Operator: "test", Voters: voters,
+		})
+		require.NoError(t, err)
+		origin := topology.Member{Name: "origin", Address: "r5:0", IsOrigin: true} // It is gone, and another node answers there.
+		fleet := topology.NewFleet(append(slices.Clone(members), origin), nil)
+		for _, node := range network.nodes {
+			node.peers.setFleet(fleet)
+			_, err := node.ledger.Accept(signed.Envelope)
+			require.NoError(t, err)
+		}
+		close(survivor.caughtUp)
+		close(survivor.recordConfirmed)
+		survivor.session = fakeSession{groupConfirmed: survivor.caughtUp}
+		network.startAll(func(node *gossip, ctx context.Context) {
+			if node != survivor {
+				node.catchUp(ctx)
+			}
+		})
+		time.Sleep(20 * time.Second)
+		for _, node := range network.nodes {
+			if !node.isCaughtUp() {
+				waitingCount++
+			}
+		}
+	})
+	return waitingCount
+}
+
+func TestRestartedServersOfALargeFleetFindTheirOnlyContinuousVoter(t *testing.T) {
+	require.Zero(t, restartAllButSurvivor(t, true))
+}
+
+func TestRestartedServersCatchUpBesideAContinuousServerThatIsNoVoter(t *testing.T) {
+	knownissue.ExpectFailure(t, "without trackers and an origin, restarted servers wait unless a voter has kept running", restartAllButSurvivor(t, false) > 0)
+}
+
+func TestRelayedContinuityFromBeforeTheStartDoesNotCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestNetwork(t, 1, 2, fakeSession{}).nodes["r0:0"]
+		time.Sleep(time.Second)
+		for _, relayed := range []struct {
+			ageMilliseconds        int64
+			isContinuous, expected bool
+		}{{2000, true, false}, {500, false, false}, {400, true, true}} {
+			answers := []*agentpb.Answer{{NameHash: xxhash.Sum64String("r0:1"), AgeMilliseconds: relayed.ageMilliseconds, IsContinuous: relayed.isContinuous}}
+			node.merged.addAnswers(&agentpb.GossipResponse{Answers: answers}, time.Now(), false)
+			require.Equal(t, relayed.expected, slices.ContainsFunc(node.buildPoll().Nodes, func(other witness.Node) bool { return other.IsContinuous }), "%+v", relayed)
+		}
+	})
 }

@@ -153,7 +153,7 @@ func TestPeerCollectsTheAnswersThatAServerCannotReach(t *testing.T) {
 	})
 }
 
-func TestOnlyARecentDirectAnswerShowsThatAVoterIsContinuous(t *testing.T) {
+func TestOnlyARecentAnswerShowsThatAVoterIsContinuous(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		groupConfirmed := make(chan struct{})
 		close(groupConfirmed)
@@ -177,21 +177,23 @@ func TestOnlyARecentDirectAnswerShowsThatAVoterIsContinuous(t *testing.T) {
 			requestAnswer(self, relay)
 		}
 		relayAnswer()
-		require.True(t, detector.checkIsolation(false, true), "a relayed answer shows no continuity")
-		requestAnswer(self, voter)
-		require.False(t, detector.checkIsolation(false, true))
+		require.False(t, detector.checkIsolation(false, true), "a relayed answer shows continuity")
+		voter.session = fakeSession{}
 		relayAnswer()
-		require.False(t, detector.checkIsolation(false, true), "nor does it end any")
+		require.False(t, detector.checkIsolation(false, true), "a later one without it ends none")
 		time.Sleep(maxAnswerAge)
 		relayAnswer()
-		require.True(t, detector.checkIsolation(false, true), "or renew it")
+		require.True(t, detector.checkIsolation(false, true), "and renews none")
 
+		voter.session = fakeSession{groupConfirmed: groupConfirmed}
 		requestAnswer(self, voter)
+		require.False(t, detector.checkIsolation(false, true))
 		time.Sleep(time.Second)
 		detector.checkIsolation(true, true)
 		require.True(t, detector.checkIsolation(false, true))
+		voter.session = fakeSession{}
 		relayAnswer()
-		require.True(t, detector.checkIsolation(false, true), "the direct answer precedes the last contact with the controller")
+		require.True(t, detector.checkIsolation(false, true), "the continuous answer precedes the last contact with the controller")
 	})
 }
 

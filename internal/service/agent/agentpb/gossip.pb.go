@@ -264,8 +264,10 @@ type Answer struct {
 	NameHash uint64 `protobuf:"fixed64,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
 	// An upper bound.
 	AgeMilliseconds int64 `protobuf:"varint,2,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// At that time, the node answered with is_caught_up and without lacks_group_confirmation.
+	IsContinuous  bool `protobuf:"varint,3,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -312,6 +314,13 @@ func (x *Answer) GetAgeMilliseconds() int64 {
 	return 0
 }
 
+func (x *Answer) GetIsContinuous() bool {
+	if x != nil {
+		return x.IsContinuous
+	}
+	return false
+}
+
 var File_internal_service_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
@@ -338,10 +347,11 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x10empty_node_count\x18\t \x01(\rR\x0eemptyNodeCount\x12*\n" +
 	"\x11has_applied_patch\x18< \x01(\bR\x0fhasAppliedPatch\x12#\n" +
 	"\rnewest_digest\x18= \x01(\fR\fnewestDigest\x128\n" +
-	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmationJ\x04\b\x06\x10\a\"P\n" +
+	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmationJ\x04\b\x06\x10\a\"u\n" +
 	"\x06Answer\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12)\n" +
-	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMillisecondsB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
+	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMilliseconds\x12#\n" +
+	"\ris_continuous\x18\x03 \x01(\bR\fisContinuousB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
 
 var (
 	file_internal_service_agent_agentpb_gossip_proto_rawDescOnce sync.Once
