@@ -61,12 +61,21 @@ Each limit is a pair of executions in which the running processes have equal dis
 **Servers beside a snapshot of a tracker.** Every server is stopped at record 1. In the first execution the origin is lost, and the tracker's host and the servers boot: the servers must finish their rollout.
 In the second, the tracker's disk is copied, the origin confirms record 2 alone and is lost, and the copy boots.
 So the servers follow record 1 in both (`TestServersBesideASnapshotOfATrackerAwaitARecordThatAnOriginAloneHasConfirmed`). The tracker [accepts no command](bugs/snapshot-lost-a-command-of-an-origin-alone.md) in either, so record 2 takes effect when the origin returns.
-Only refusing every command while all servers are stopped, or are ephemeral, would separate the two.
+The promises in conflict are P6 after a reboot, and that a command succeeds while the servers are down and an origin runs. In a fleet of one server, "most servers" are all of them; in one of 480, the 32 voters may be among those that are down.
+A snapshot of a virtual machine's memory is the same pair, with a tracker that was only paused in the first execution. It must accept commands there, so it does in the second.
 
 **A restarted server behind a rejecting firewall.** In the first execution the trackers and the origin are killed, and one server restarts: it must finish the rollout with the others.
 In the second, a firewall resets every connection between the servers and the rest. The tracker sees what it sees if all servers are killed, and the origin confirms a rollback. The servers see the first execution.
-So the restarted one activates the withdrawn release, as the running ones do (`TestRestartedServerFindsARecordBehindARejectingFirewall`). A tracker that boots from a snapshot among those servers accepts commands too.
-Either a command while every server is killed, or a catch-up from the servers alone, would have to go. Without the latter, 17 of 18 servers in `faults/origin-lost` activated nothing, although one had the whole release.
+So the restarted one activates the withdrawn release, as the running ones do (`TestRestartedServerFindsARecordBehindARejectingFirewall`).
+The promises in conflict are a command while the servers are down and an origin runs, and P6 without trackers. Without the latter, 17 of 18 servers in `faults/origin-lost` activated nothing, although one had the whole release.
+No probe and no lease separates the executions: a reset says the same in both, and a lease that expires stops the servers in the first.
+
+A tracker that boots from a snapshot among those servers, while the origin is down, accepts commands too. It has the inputs of one that has rebooted after the origin's loss, and must accept a rollback.
+Here a safe rule exists, that of emptied trackers. It was not chosen: each reboot or pod restart during an origin's outage would refuse every rollback, to cover a snapshot, a firewall and that outage together.
+
+**Servers without the hosts of the trackers and an origin.** Those hosts and one server lose power in the first execution, and the others must finish by P6.
+In the second they are only cut off, and the operator runs `rollback` there. That side sees what it sees if the other servers have lost power, so the command must succeed, and no server may then switch to the withdrawn release.
+The other servers receive nothing from that side in either, so they wait in both (`TestServersFinishAfterAPowerLossOfTheTrackerAndTheOrigin`). P5 allows that pause.
 
 **Two working groups.** An origin with one server, and half of the servers without it, must each be able to confirm. So the nodes cannot arbitrate between two groups, and only resumption keeps a second from forming.
 A replaced sole tracker that is left running still believes that it leads. A node that returns to it says that another process has answered meanwhile, and it then resumes as after a restart.
@@ -75,7 +84,8 @@ Nodes keep that in memory only, so it can confirm commands again if an origin an
 **The record of an `unknown` command.** One server stores it and goes down, and the tracker loses its disk. The others cannot tell that from a dead server without the record, which a large fleet always has. So they resume, and the fleet reports [two histories](bugs/lost-unknown-command-forks-the-fleet.md) when the server returns.
 
 **Emptied trackers without an origin and one server.** In the first execution those two have confirmed a command while the other servers were cut off, as they must be able to. In the second they have only died.
-The trackers and the other servers are alike in both, so they wait for one of the two, or for the operator's word (`TestEmptiedTrackerResumesWithoutAnOriginAndOneServer`). The alternative loses a confirmed command.
+The trackers and the other servers are alike in both, so they wait for the two, or for the operator's word (`TestEmptiedTrackerResumesWithoutAnOriginAndOneServer`). Behind a rejecting firewall the origin alone has confirmed it, so they await a lone origin too.
+The promises in conflict are that trackers refill by themselves, and that a command with exit code 0 survives the loss of their disks.
 
 ## Wrong guesses
 

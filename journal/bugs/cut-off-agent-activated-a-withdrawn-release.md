@@ -22,6 +22,8 @@ Closing the stream instead was rejected on paper: the handshakes would prolong t
 **Cost of the third fix.** Each switch without a grant takes one round trip to a tracker and one within the group. While the trackers are suspended, it takes 5 s more and a quorum of the voters. A tracker of an earlier version cannot answer, so its open stream still counts.
 
 **Still open.** A rollback that commits between the answer and the switch is concurrent with it, and the server follows it on the next contact.
-Without the leader, the peers' answers count for a minute, so a second partition in that time goes unnoticed (`TestServerWithoutTheLeaderNoticesASecondPartition`). And a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
+Without the leader, the peers' answers count for a minute, so a second partition in that time goes unnoticed (`TestServerWithoutTheLeaderNoticesASecondPartition`).
+A quorum of answers from after the download would close that. It was not built: every server would ask the same voters at the end of its download, much as in the failed attempt above.
+There is also a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
 
 **Tests.** `TestServerThatHasYetToNoticeAPartitionIsIsolated`, `TestServerWithAnOpenStreamActivatesNoReleaseThatWasWithdrawnBehindAPartition`, `TestServerFinishesWhileTheTrackerIsSuspended`, `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerWithoutHooksFollowsOnlyARollback`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 3 s more in that case. If only stale trackers answer within that time, the reread is still omitted, as in [a tracker's restart](rollback-omits-its-reread-during-a-tracker-restart.md).
 
-**Test.** `TestRereadUsesTheOtherTrackersAfterAStaleSnapshot`.
+**Test.** `TestRereadUsesTheOtherTrackersAfterAStaleSnapshot`, `TestRereadRequestsAnotherSnapshotAfterOneWithoutALeader`.
