@@ -151,30 +151,45 @@ func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 	if plan := channel.GetPlan(); plan != nil && plan.Fallback != nil {
 		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(plan.Fallback)...)
 	}
-	needs.RetainedIDs = append(needs.RetainedIDs, listRetainedIDs(state, needs.Name, o.replicas.ListNewest(needs.Name), o.config.RetainedReleaseCount)...)
+	needs.RetainedIDs, needs.RetainedRanks = listRetainedIDs(state, needs.Name, o.replicas.ListNewest(needs.Name), o.config.RetainedReleaseCount)
 	if running := o.engine.refill.Load(); running != nil && slices.Contains(needs.RetainedIDs, running.GetID()) && o.allowsRefillOf(state, &running.Release) {
 		needs.Refill = &running.Release
 	}
 }
 
-// listRetainedIDs returns the IDs of newest, which is the result of replica.Set.ListNewest. Failed and
-// discarded releases do not displace the last good one, unless retainedCount keeps none for a rollback.
-func listRetainedIDs(state record.State, channelName string, newest []record.Release, retainedCount int) (ids []manifest.Digest) {
-	for _, release := range newest {
-		ids = append(ids, release.GetID())
+// listRetainedIDs returns the IDs of addLastGood, and their replica.Channel.RetainedRanks. Releases with the same content have one rank.
+func listRetainedIDs(state record.State, channelName string, newest []record.Release, retainedCount int) (ids []manifest.Digest, ranks []int) {
+	ranksByDigest := map[manifest.Digest]int{}
+	for _, content := range addLastGood(state, channelName, newest, retainedCount) {
+		digest := content.JoinVariants().ManifestDigest
+		if _, isRanked := ranksByDigest[digest]; !isRanked {
+			ranksByDigest[digest] = len(ranksByDigest)
+		}
+		ids, ranks = append(ids, content.GetID()), append(ranks, ranksByDigest[digest])
 	}
+	return ids, ranks
+}
+
+// addLastGood returns newest, which is the result of replica.Set.ListNewest, with the last good release. Failed and
+// discarded releases do not displace that, unless retainedCount keeps none for a rollback.
+func addLastGood(state record.State, channelName string, newest []record.Release, retainedCount int) []record.Release {
 	pastRollouts := state.GetChannel(channelName).PastRollouts
 	goodIndex := slices.IndexFunc(pastRollouts, func(past record.PastRollout) bool { return past.IsGood })
 	if goodIndex < 0 || retainedCount <= 1 {
-		return ids
+		return newest
 	}
-	goodIDs := slices.DeleteFunc(listContentIDs(&pastRollouts[goodIndex].Release), func(id manifest.Digest) bool { return slices.Contains(ids, id) })
-	if len(goodIDs) == 0 {
-		return ids
+	var missing []record.Release
+	for _, content := range record.ListContents(&pastRollouts[goodIndex].Release) {
+		if !slices.ContainsFunc(newest, func(release record.Release) bool { return release.GetID() == content.GetID() }) {
+			missing = append(missing, *content)
+		}
+	}
+	if len(missing) == 0 {
+		return newest
 	}
 	markers := state.Names.IndexDiscardMarkers()
 	selected := slices.DeleteFunc(slices.Clone(newest), func(release record.Release) bool { return markers.IsDiscarded(channelName, &release) })
-	return slices.Insert(ids, len(selected), goodIDs...)
+	return slices.Concat(newest[:len(selected)], missing, newest[len(selected):])
 }
 
 func listContentIDs(release *record.Release) (ids []manifest.Digest) {

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -48,15 +49,27 @@ func (o *Origin) surveyAllPeers(ctx context.Context) []peerHolding {
 	return append(o.surveyPeers(ctx, true), o.surveyPeers(ctx, false)...)
 }
 
+// listRetainedCopies returns the origin's holdings with manifestDigest, in any channel.
+func (o *Origin) listRetainedCopies(manifestDigest manifest.Digest) []replica.Holding {
+	return slices.DeleteFunc(o.plan.Load().ListRetained(), func(holding replica.Holding) bool { return holding.ManifestDigest != manifestDigest })
+}
+
 // listReplicated implements piecestore.Options.ListReplicated.
 func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest.Digest) {
-	holdings, state := o.surveyAllPeers(ctx), o.config.Ledger.GetLiveState()
-	for _, holding := range holdings {
-		if (holding.hasConsent() || holding.IsCurrentIn(state) && holding.IsComplete && holding.IsLasting) && !slices.Contains(manifestDigests, holding.ManifestDigest) {
-			manifestDigests = append(manifestDigests, holding.ManifestDigest)
+	state, keptChannels, hasConsent := o.config.Ledger.GetLiveState(), map[manifest.Digest][]string{}, map[manifest.Digest]bool{}
+	for _, holding := range o.surveyAllPeers(ctx) {
+		digest := holding.ManifestDigest
+		isKept := holding.hasConsent() || holding.IsCurrentIn(state) && holding.IsComplete && holding.IsLasting
+		if hasConsent[digest] = hasConsent[digest] || holding.hasConsent(); isKept && !slices.Contains(keptChannels[digest], holding.Channel) {
+			keptChannels[digest] = append(keptChannels[digest], holding.Channel)
 		}
 	}
-	return manifestDigests
+	for _, own := range o.plan.Load().ListRetained() {
+		if !hasConsent[own.ManifestDigest] && !slices.Contains(keptChannels[own.ManifestDigest], own.Channel) {
+			delete(keptChannels, own.ManifestDigest)
+		}
+	}
+	return slices.Collect(maps.Keys(keptChannels))
 }
 
 // confirmReplicated implements piecestore.Options.ConfirmReplicated.
@@ -65,12 +78,25 @@ func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.
 	if slices.ContainsFunc(holdings, peerHolding.hasConsent) {
 		return o.beginConsentedEviction(manifestDigest)
 	}
+	retained := o.listRetainedCopies(manifestDigest)
+	if len(retained) == 0 { // The store's policy retains it as a delta base, or is ahead of the plan.
+		return o.confirmPeerCopy(ctx, holdings, "")
+	}
+	endEviction, _ = replica.ConfirmEachChannel(retained, func(own *replica.Holding) func() { return o.confirmPeerCopy(ctx, holdings, own.Channel) })
+	return endEviction
+}
+
+// confirmPeerCopy is replica.Set.ConfirmCopy for the first of holdings that last in channel, or in any if that is empty.
+func (o *Origin) confirmPeerCopy(ctx context.Context, holdings []peerHolding, channel string) (endEviction func()) {
+	isKept := func(holding replica.Holding) bool {
+		return holding.IsLasting && (channel == "" || holding.Channel == channel)
+	}
 	var askedAddresses []string
 	for _, holding := range holdings {
-		if !holding.IsComplete || !holding.IsLasting || slices.Contains(askedAddresses, holding.peer.Address) {
+		if !holding.IsComplete || !isKept(holding.Holding) || slices.Contains(askedAddresses, holding.peer.Address) {
 			continue
 		}
-		endEviction = o.replicas.ConfirmCopy(ctx, holding.peer.Address, &holding.Holding, func(current replica.Holding) bool { return current.IsLasting })
+		endEviction = o.replicas.ConfirmCopy(ctx, holding.peer.Address, &holding.Holding, isKept)
 		if askedAddresses = append(askedAddresses, holding.peer.Address); endEviction != nil || len(askedAddresses) == replica.MaxVerifierCount {
 			break
 		}

@@ -193,15 +193,11 @@ func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEvict
 			return endEviction, nil
 		}
 	}
-	// A copy that only a lease keeps does not replace a lasting one.
-	isLasting := slices.ContainsFunc(retained, func(holding Holding) bool { return holding.IsLasting })
-	isKept := func(holding Holding) bool {
-		return (holding.IsLasting || holding.isNeeded && !isLasting) && holding.IsCurrentIn(plan.State)
-	}
-	for _, address := range s.findServers(ctx, release, isKept) {
-		if endEviction = s.ConfirmCopy(ctx, address, release, isKept); endEviction != nil {
-			return endEviction, nil
-		}
+	endEviction, release = ConfirmEachChannel(origins.listNeeded(retained), func(local *Holding) func() {
+		return s.confirmServerCopy(ctx, plan, local, retained)
+	})
+	if endEviction != nil {
+		return endEviction, nil
 	}
 	for _, address := range slowAddresses {
 		if endEviction = s.confirmOriginCopy(ctx, address, release); endEviction != nil {
@@ -212,6 +208,43 @@ func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEvict
 		s.surveyOrigins(ctx, release, true)
 	}
 	return nil, fmt.Errorf("no other node confirms a copy of rollback release %q of channel %q, which this server keeps until an origin has it", release.Name, release.Channel)
+}
+
+// ConfirmEachChannel calls confirmCopy for the first of local in each channel, since a node keeps and serves a copy only for its own channels.
+// If a call returns nil, it ends the earlier evictions, and returns that holding instead of endEviction.
+func ConfirmEachChannel(local []Holding, confirmCopy func(*Holding) (endEviction func())) (endEviction func(), unconfirmed *Holding) {
+	endsByChannel := map[string]func(){}
+	endEviction = func() {
+		for _, end := range endsByChannel {
+			end()
+		}
+	}
+	for index := range local {
+		if holding := &local[index]; endsByChannel[holding.Channel] == nil {
+			end := confirmCopy(holding)
+			if end == nil {
+				endEviction()
+				return nil, holding
+			}
+			endsByChannel[holding.Channel] = end
+		}
+	}
+	return endEviction, nil
+}
+
+// confirmServerCopy is ConfirmCopy with any server that keeps release in its channel. retained are this server's holdings with that ID.
+func (s *Set) confirmServerCopy(ctx context.Context, plan *Plan, release *Holding, retained []Holding) (endEviction func()) {
+	// A copy that only a lease keeps does not replace a lasting one.
+	isLasting := slices.ContainsFunc(retained, func(holding Holding) bool { return holding.Channel == release.Channel && holding.IsLasting })
+	isKept := func(holding Holding) bool {
+		return holding.Channel == release.Channel && (holding.IsLasting || holding.isNeeded && !isLasting) && holding.IsCurrentIn(plan.State)
+	}
+	for _, address := range s.findServers(ctx, release, isKept) {
+		if endEviction = s.ConfirmCopy(ctx, address, release, isKept); endEviction != nil {
+			break
+		}
+	}
+	return endEviction
 }
 
 // originSurvey is what the origins have answered about one release.
@@ -254,6 +287,19 @@ func (o originSurvey) needsLastCopy(local []Holding) bool {
 	}
 	// A local lease counts even if its origin has answered, since earlier versions never set is_needed.
 	return slices.ContainsFunc(local, func(holding Holding) bool { return holding.isNeeded })
+}
+
+// listNeeded returns those of local for whose channel needsLastCopy holds, or all of them if only another channel needs the copy.
+func (o originSurvey) listNeeded(local []Holding) []Holding {
+	needed := slices.DeleteFunc(slices.Clone(local), func(own Holding) bool {
+		inChannel := o
+		inChannel.holdings = slices.DeleteFunc(slices.Clone(o.holdings), func(holding Holding) bool { return holding.Channel != own.Channel })
+		return !inChannel.needsLastCopy([]Holding{own})
+	})
+	if len(needed) == 0 {
+		return local
+	}
+	return needed
 }
 
 // findServers returns the addresses of up to MaxVerifierCount servers with a complete copy of release for which isKept holds.

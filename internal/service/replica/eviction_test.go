@@ -107,6 +107,29 @@ func TestEvictionReliesOnNoCopyThatIsDamagedMarkedOrSilent(t *testing.T) {
 	require.NoError(t, holders[0].evictRelease(t.Context()))
 }
 
+// retainIn makes h retain its releases in the given channels only.
+func (h *testHolder) retainIn(channels ...string) {
+	f := newDecisionFixture("a", "b")
+	f.rollOutReleases("a", "v1", "v2")
+	f.rollOutReleases("b", "v1", "v2")
+	retained := slices.DeleteFunc(f.channels, func(channel Channel) bool { return !slices.Contains(channels, channel.Name) })
+	h.plan.Store(&Plan{State: f.state, config: &h.config, channels: retained, list: f.list})
+}
+
+func TestEvictionNeedsAHolderInEachChannel(t *testing.T) {
+	holders := startHolders(t, 0, 3)
+	holders[0].retainIn("a", "b")
+	for _, channel := range []string{"a", "b"} {
+		holders[1].retainIn(channel)
+		holders[2].retainIn(channel)
+		require.ErrorContains(t, holders[0].evictRelease(t.Context()), map[string]string{"a": `channel "b"`, "b": `channel "a"`}[channel])
+		require.Empty(t, holders[0].evictions.listMarked())
+	}
+	holders[1].retainIn("a")
+	require.NoError(t, holders[0].evictRelease(t.Context()))
+	require.Empty(t, holders[0].evictions.listMarked())
+}
+
 func TestServerWithTheLastCopyRequestsItsRefill(t *testing.T) {
 	holders := startHolders(t, 1, 1)
 	origin, server := holders[0], holders[1]

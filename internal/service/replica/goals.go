@@ -25,11 +25,32 @@ type Channel struct {
 	RehashTimes map[manifest.Digest]time.Time
 	// RetainedIDs are kept for a rollback while they fit, the most useful first.
 	RetainedIDs []manifest.Digest
+	// RetainedRanks has, for a prefix of RetainedIDs, the number of more useful releases. The variants of a release have one rank.
+	RetainedRanks []int
 	// Refill is the retained release that the node downloads, or nil.
 	Refill *record.Release
 
 	// leasedIDs are those of RetainedIDs that a refill's or a rollback's lease keeps, and pinnedIDs those that a rollback is about to commit.
 	leasedIDs, pinnedIDs []manifest.Digest
+}
+
+// iterateRetained yields each of RetainedIDs with its rank. One beyond RetainedRanks is a release of its own, below all earlier ones.
+func (c Channel) iterateRetained(yield func(rank int, id manifest.Digest) bool) {
+	nextRank := 0
+	for index, id := range c.RetainedIDs {
+		rank := nextRank
+		if index < len(c.RetainedRanks) {
+			rank = c.RetainedRanks[index]
+		}
+		if nextRank = max(nextRank, rank+1); !yield(rank, id) {
+			return
+		}
+	}
+}
+
+// lacksRetained reports whether RetainedIDs omits a variant of release, which may be nil.
+func (c Channel) lacksRetained(release *record.Release) bool {
+	return release != nil && slices.ContainsFunc(record.ListContents(release), func(content *record.Release) bool { return !slices.Contains(c.RetainedIDs, content.GetID()) })
 }
 
 // decisionInputs are the inputs of one call of Set.Apply. Its methods are pure functions.

@@ -235,16 +235,18 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 	for _, channel := range p.channels {
 		// A switch to a release that is not retained displaces the last that is.
 		lastingCount, state := p.config.RetainedReleaseCount, p.State.GetChannel(channel.Name)
-		for _, release := range record.ListContents(state.Active, state.Staged) {
-			if release != nil && !slices.Contains(channel.RetainedIDs, release.GetID()) {
+		for _, release := range []*record.Release{state.Active, state.Staged} {
+			if channel.lacksRetained(release) {
 				lastingCount--
 			}
 		}
-		next := cmp.Or(channel.Pending, state.Active)
-		hasPendingSwitch := next != nil && !slices.Contains(channel.RetainedIDs, next.GetID())
-		for rank, id := range channel.RetainedIDs {
-			isDisplaced := hasPendingSwitch && rank >= p.config.RetainedReleaseCount-1 && id != state.Active.GetID()
-			templates[key{channel.Name, id}] = Holding{IsLasting: rank < lastingCount, isNeeded: !isDisplaced || slices.Contains(channel.leasedIDs, id)}
+		hasPendingSwitch := channel.lacksRetained(cmp.Or(channel.Pending, state.Active))
+		for rank, id := range channel.iterateRetained {
+			isDisplaced := hasPendingSwitch && rank >= p.config.RetainedReleaseCount-1 && (state.Active == nil || id != state.Active.GetID())
+			earlier := templates[key{channel.Name, id}] // Several releases may share a variant.
+			templates[key{channel.Name, id}] = Holding{
+				IsLasting: earlier.IsLasting || rank < lastingCount, isNeeded: earlier.isNeeded || !isDisplaced || slices.Contains(channel.leasedIDs, id),
+			}
 		}
 	}
 	for index := range p.list {

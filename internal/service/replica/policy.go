@@ -99,21 +99,22 @@ func (d *decisionInputs) listPinned() (entries []retention.Entry) {
 
 // listRollbacks ranks the previous release of every channel above the older ones of any.
 // The refill of one evicts no other.
-func (d *decisionInputs) listRollbacks() (entries []retention.Entry) {
+func (d *decisionInputs) listRollbacks() []retention.Entry {
 	committed := d.getIndex().committedByID
-	for rank, entryCount := 0, -1; len(entries) > entryCount; rank++ {
-		entryCount = len(entries)
-		for _, channel := range d.channels {
-			if rank < len(channel.RetainedIDs) {
-				entry := retention.Entry{ID: channel.RetainedIDs[rank], Class: retention.ClassRollback, Channel: channel.Name, IsProvisional: true}
-				if listed := committed[entry.ID]; listed != nil {
-					entry.ManifestDigest = listed.ManifestDigest
-				}
-				entries = append(entries, entry)
+	var entriesByRank [][]retention.Entry
+	for _, channel := range d.channels {
+		for rank, id := range channel.iterateRetained {
+			entry := retention.Entry{ID: id, Class: retention.ClassRollback, Channel: channel.Name, IsProvisional: true}
+			if listed := committed[id]; listed != nil {
+				entry.ManifestDigest = listed.ManifestDigest
 			}
+			for len(entriesByRank) <= rank {
+				entriesByRank = append(entriesByRank, nil)
+			}
+			entriesByRank[rank] = append(entriesByRank[rank], entry)
 		}
 	}
-	return entries
+	return slices.Concat(entriesByRank...)
 }
 
 // listBases keeps the delta bases of each named release, although it may have replaced them.
