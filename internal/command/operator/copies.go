@@ -73,8 +73,9 @@ type copiesWait struct {
 	hosts          *hostResolver
 	rereads        *copyRereads // nil if no holder is asked to reread
 
-	// These two never fall, since a tracker that restarts may know fewer nodes.
+	// These two never fall once isSelected is set, since a tracker that restarts may know fewer nodes.
 	requiredCount, requiredHostCount int
+	isSelected                       bool // A snapshot has had a server that needs the content.
 
 	knownCount, knownHostCount, missingCount int
 	holders                                  []string
@@ -134,6 +135,11 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 	w.holders = []string{}
 	for _, node := range w.hosts.selectDistinct(holders, len(holders)) {
 		w.holders = append(w.holders, node.Name)
+	}
+	w.isSelected = w.isSelected || slices.ContainsFunc(known, func(node *fleetstatus.NodeStatus) bool { return !node.IsOrigin })
+	// Only origins download a variant that no server selects, so no other node could replace an absent one.
+	if w.requestedCount == 0 && w.rollout.Release.HasVariants() && !w.isSelected && len(holders) > 0 && len(snapshot.ListServers(w.rollout.Channel)) > 0 {
+		known, w.requiredCount, w.requiredHostCount = slices.DeleteFunc(known, snapshot.IsAbsent), 0, 0
 	}
 	w.knownCount, w.knownHostCount = len(known), len(w.hosts.selectDistinct(known, max(w.requestedCount, defaultCopyCount)))
 	w.requiredCount = cmp.Or(w.requestedCount, max(w.requiredCount, min(w.knownCount, defaultCopyCount), 1))

@@ -117,3 +117,38 @@ func TestDefaultCopiesWaitNeedsASecondMachine(t *testing.T) {
 	require.Len(t, wait.holders, 1)
 	knownissue.ExpectFailure(t, "without --copies, publish succeeds although one machine holds the release", isDone)
 }
+
+func TestUnselectedVariantAwaitsNoAbsentOrigin(t *testing.T) {
+	v1 := fleetstatustest.NewRelease("v1", 1)
+	release := v1.WithVariants([]record.Release{
+		{Variant: "default", ManifestDigest: fleetstatustest.NewRelease("other", 1).ManifestDigest}, {Variant: "gpu=h100", ManifestDigest: v1.ManifestDigest, SizeBytes: v1.SizeBytes},
+	})
+	content := record.ListContents(&release)[1]
+	selector := fleetstatustest.NewServer("selector", withHost("10.0.0.4"), fleetstatustest.WithSilence(time.Minute))
+	selector.Labels = "gpu=h100"
+	other := fleetstatustest.NewServer("other", withHost("10.0.0.3"))
+	for name, test := range map[string]struct {
+		servers        []fleetstatus.NodeStatus
+		requestedCount int
+		expectedIsDone bool
+	}{
+		"unselected":         {servers: []fleetstatus.NodeStatus{other}, expectedIsDone: true},
+		"explicit count":     {servers: []fleetstatus.NodeStatus{other}, requestedCount: 2},
+		"absent selector":    {servers: []fleetstatus.NodeStatus{other, selector}},
+		"no server is known": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wait := newCopiesWait(content, test.requestedCount)
+			handleSnapshot := func(secondOptions ...fleetstatustest.Option) bool {
+				isDone, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: &release}, append([]fleetstatus.NodeStatus{
+					fleetstatustest.NewOrigin("first", withHost("10.0.0.1"), fleetstatustest.WithSealed(content)),
+					fleetstatustest.NewOrigin("second", append(secondOptions, withHost("10.0.0.2"))...),
+				}, test.servers...)...))
+				require.NoError(t, err)
+				return isDone
+			}
+			require.False(t, handleSnapshot(), "the second origin is downloading")
+			require.Equal(t, test.expectedIsDone, handleSnapshot(fleetstatustest.WithSilence(time.Minute)))
+		})
+	}
+}
