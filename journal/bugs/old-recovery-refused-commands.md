@@ -8,6 +8,9 @@
 
 **Fix.** The first operator's command that finds them sets `is_recovery_accepted`, which the tracker checks, and later records inherit.
 
-**Cost and limits.** One field in the record.
+**Second route.** A later tester ran only publishers' commands after the recovery. They cannot set that field, so emptied trackers refused every `rollback` while most servers were down.
+A recent release whose selection has passed the check in this epoch now proves the acceptance too.
 
-**Tests.** `TestRecordRemembersThatARecoveryWasAccepted`.
+**Cost and limits.** One field in the record. If no command that needs the check has selected a release since the recovery, and no operator has run one, the servers are still counted.
+
+**Tests.** `TestRecordRemembersThatARecoveryWasAccepted`, `TestSelectionThatPassedTheCheckProvesThatARecoveryWasAccepted`.

@@ -13,13 +13,30 @@ import (
 // that has yet to reach a quorum. The absent servers may hold a key rotation, with which they would refuse that recovery.
 func (t *Tracker) checkKeyIsCurrent(parent, proposed *record.Record) error {
 	state := proposed.State
-	isInherited := parent.GetState().IsRecoveryAccepted && state.Action != record.ActionRecoverGroup
+	isInherited := showsAcceptedRecovery(parent.GetState()) && state.Action != record.ActionRecoverGroup
 	if isInherited || !hasKeyFromBeforeRecovery(state) || !needsCurrentKey(state) && !state.IsRecoveryAccepted {
 		return nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.checkRecoveryAccepted(state.Position)
+}
+
+// showsAcceptedRecovery reports whether the committed state has IsRecoveryAccepted, which a publisher cannot set,
+// or a release whose selection since the recovery has passed checkRecoveryAccepted.
+func showsAcceptedRecovery(state record.State) bool {
+	hasPassedCheck := func(release record.Release) bool {
+		selected := release.SelectedPosition
+		isReserved := !release.IsRollback && selected.Compare(release.Position) < 0
+		return selected.Generation == state.Position.Generation && selected.Epoch == state.Position.Epoch && selected.Sequence > 1 &&
+			(isReserved || len(state.RecoveryApproval) > 0)
+	}
+	for _, channel := range state.Channels {
+		if slices.ContainsFunc(channel.Recent, hasPassedCheck) {
+			return true
+		}
+	}
+	return state.IsRecoveryAccepted
 }
 
 func hasKeyFromBeforeRecovery(state record.State) bool {
