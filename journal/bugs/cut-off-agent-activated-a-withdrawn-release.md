@@ -26,4 +26,4 @@ Without the leader, the peers' answers count for a minute, so a second partition
 A quorum of answers from after the download would close that. It was not built: every server would ask the same voters at the end of its download, much as in the failed attempt above.
 There is also a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
 
-**Tests.** `TestServerThatHasYetToNoticeAPartitionIsIsolated`, `TestServerWithAnOpenStreamActivatesNoReleaseThatWasWithdrawnBehindAPartition`, `TestServerFinishesWhileTheTrackerIsSuspended`, `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerWithoutHooksFollowsOnlyARollback`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.
+**Tests.** `TestServerThatHasYetToNoticeAPartitionIsIsolated`, `TestServerWithAnOpenStreamActivatesNoReleaseThatWasWithdrawnBehindAPartition`, `TestServerFinishesWhileTheTrackerIsSuspended`, `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerFollowsNoRollbackThatMayBeWithdrawn`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.
