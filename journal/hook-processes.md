@@ -22,6 +22,6 @@ at its next line, while the hook counted as succeeded. And `Pdeathsig` ends only
 | **The same shell kills the hook's group when its pipe from the agent closes** | Chosen. It misses `setsid` and `timeout`, which leave the group. At first it led that group, which broke `kill -- -$$` in a hook. |
 | **A variable in the environment, found through `/proc`** | Chosen too, after a timeout and at the next start. It misses `env -i`, which the group catches. |
 | A supervisor that is a child subreaper | It becomes the hook's parent in place of the agent. A shell cannot make that call, and the agent's binary takes 24 ms and 30 MB for each health check. |
-| **A value of the soft `RLIMIT_LOCKS` for each run** | Chosen too. Linux does not enforce that limit, and a process keeps it after a double fork with `setsid` and `env -i`. |
+| **A value of the soft `RLIMIT_LOCKS` for each run** | Chosen too. Linux does not enforce that limit, and a process keeps it after a double fork with `setsid` and `env -i`. Under a finite hard limit, `RLIMIT_RSS` or `RLIMIT_RTTIME` carries the value. |
 
 A successful hook that leaves a server running now returns at once; before, it waited 1 s for the pipe to close.

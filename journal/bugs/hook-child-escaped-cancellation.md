@@ -8,10 +8,11 @@
 
 **Fix.** The hook's shell gets [a marker](../hook-processes.md#options) in its `RLIMIT_LOCKS` before it runs. Every descendant inherits that, also after a double fork, which the earlier list of descendants missed.
 
-**Cost and limits.** One more `exec` for each hook. A process that also resets that limit escapes. So does one without an environment, a parent and the hook's group, if the agent's hard limit is finite.
+**Cost and limits.** One more `exec` for each hook. A process that also resets that limit escapes. So does one without an environment, a parent and the hook's group, if the agent's `RLIMIT_LOCKS`, `RLIMIT_RSS` and `RLIMIT_RTTIME` are all finite.
 
 **Related.** [The same child after the agent is killed](hook-child-outlived-a-killed-agent.md).
 
 **Tests.** `TestCancelledHookLeavesNoProcess`, `TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment`, `TestCancelledHookSparesTheServerOfAnEarlierRun`.
 
-**Open.** A later tester, a model, set a finite hard `RLIMIT_LOCKS`. The marker then does not fit, and a child under `setsid env -i` outlives its killed agent. On paper, a marker below such a limit would collide with those of earlier runs, whose services it must spare. `TestProcessWithAFiniteLockLimitGetsItsMarker` shows the cause.
+**Second fix.** A later tester, a model, set a finite hard `RLIMIT_LOCKS`. The marker did not fit, and a child under `setsid env -i` outlived its killed agent. The marker now goes into `RLIMIT_RSS` in that case, or else into `RLIMIT_RTTIME`. A marker below the finite limit was rejected on paper: it would collide with those of earlier runs, whose services must be spared.
+The cost is two more system calls for each process in a search. Tests: `TestProcessWithAFiniteLockLimitGetsItsMarker`, `TestSupervisorKillsTheDescendantsOfAnInterruptedHook`.

@@ -21,21 +21,38 @@ import (
 // environment, and their descendants.
 type hookProcesses struct{ id string }
 
-// computeMarker returns the soft RLIMIT_LOCKS of the processes. Linux does not enforce that limit, and a process
-// keeps it after it has left its session, its environment and its parent. See journal/hook-processes.md.
+// markerResources are the limits that can carry a marker, in order of preference. Linux does not enforce the
+// first two, and a marker in the third is over 100,000 years.
+var markerResources = []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RSS, unix.RLIMIT_RTTIME}
+
+// computeMarker returns the soft limit of the processes for one of markerResources. A process keeps
+// that after it has left its session, its environment and its parent. See journal/hook-processes.md.
 func (h hookProcesses) computeMarker() uint64 {
 	digest := sha256.Sum256([]byte(h.id))
 	return binary.BigEndian.Uint64(digest[:])>>2 | 1<<62
 }
 
-// markProcess gives the process, and so each that it starts later, the marker. It fails if the hard limit is finite.
+// markProcess gives the process, and so each that it starts later, the marker in the first of markerResources without a hard limit.
 func (h hookProcesses) markProcess(processID int) error {
-	var limit unix.Rlimit
-	if err := unix.Prlimit(processID, unix.RLIMIT_LOCKS, nil, &limit); err != nil {
-		return err
+	for _, resource := range markerResources {
+		var limit unix.Rlimit
+		if err := unix.Prlimit(processID, resource, nil, &limit); err != nil {
+			return err
+		}
+		isEnforced := resource == unix.RLIMIT_RTTIME && limit.Cur != unix.RLIM_INFINITY
+		if limit.Cur = h.computeMarker(); limit.Cur <= limit.Max && !isEnforced {
+			return unix.Prlimit(processID, resource, &limit, nil)
+		}
 	}
-	limit.Cur = h.computeMarker()
-	return unix.Prlimit(processID, unix.RLIMIT_LOCKS, &limit, nil)
+	return errors.New("RLIMIT_LOCKS, RLIMIT_RSS and RLIMIT_RTTIME are all finite")
+}
+
+// hasMarker is false for a process that has exited, or belongs to another user.
+func hasMarker(processID int, marker uint64) bool {
+	return slices.ContainsFunc(markerResources, func(resource int) bool {
+		var limit unix.Rlimit
+		return unix.Prlimit(processID, resource, nil, &limit) == nil && limit.Cur == marker
+	})
 }
 
 // listRunning returns the IDs of the processes, without zombies whose threads have all exited.
@@ -53,9 +70,7 @@ func (h hookProcesses) listRunning() (processIDs []int, err error) {
 			continue
 		}
 		variables, _ := process.Environ() // fails for a process that has exited, or belongs to another user
-		var limit unix.Rlimit
-		_ = unix.Prlimit(process.PID, unix.RLIMIT_LOCKS, nil, &limit) // as does this
-		if limit.Cur == marker || slices.Contains(variables, hookIDVariable+"="+h.id) {
+		if hasMarker(process.PID, marker) || slices.Contains(variables, hookIDVariable+"="+h.id) {
 			found = append(found, stat)
 		} else {
 			children[stat.PPID] = append(children[stat.PPID], stat)

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/support/wakeup"
-	"rackswarm/test/knownissue"
 )
 
 // newHookInput returns an input whose release path, $2, is a new directory.
@@ -66,6 +65,13 @@ func TestCancelledHookLeavesNoProcess(t *testing.T) {
 
 // The supervisor sees only that its control pipe closes, as when the agent is killed.
 func TestSupervisorKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
+	for _, finiteResources := range [][]int{nil, {unix.RLIMIT_LOCKS}, {unix.RLIMIT_LOCKS, unix.RLIMIT_RSS}} {
+		requireKilledDescendants(t, finiteResources)
+	}
+}
+
+func requireKilledDescendants(t *testing.T, finiteResources []int) {
+	t.Helper()
 	directory := t.TempDir()
 	supervisor, err := startSupervisor(io.Discard)
 	require.NoError(t, err)
@@ -76,6 +82,7 @@ func TestSupervisorKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
 	gate, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
+	setFiniteLimits(t, command.Process.Pid, finiteResources)
 	processes := hookProcesses{id: directory}
 	require.NoError(t, processes.markProcess(command.Process.Pid))
 	supervisor.attach(command.Process.Pid, processes.computeMarker())
@@ -88,15 +95,24 @@ func TestSupervisorKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
 }
 
 func TestProcessWithAFiniteLockLimitGetsItsMarker(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "sleep", "600")
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
-	require.NoError(t, unix.Prlimit(command.Process.Pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: 1024, Max: 1024}, nil))
-	err := hookProcesses{id: t.Name()}.markProcess(command.Process.Pid)
-	if err != nil {
-		require.ErrorIs(t, err, unix.EINVAL)
+	for _, finiteResources := range [][]int{{unix.RLIMIT_LOCKS}, {unix.RLIMIT_LOCKS, unix.RLIMIT_RSS}} {
+		command := exec.CommandContext(t.Context(), "sleep", "600")
+		require.NoError(t, command.Start())
+		t.Cleanup(func() { _ = command.Wait() })
+		setFiniteLimits(t, command.Process.Pid, finiteResources)
+		processes := hookProcesses{id: t.TempDir()}
+		require.NoError(t, processes.markProcess(command.Process.Pid))
+		processIDs, err := processes.listRunning()
+		require.NoError(t, err)
+		require.Equal(t, []int{command.Process.Pid}, processIDs)
 	}
-	knownissue.ExpectFailure(t, "without a marker, a process that has left its session and environment outlives its hook", err != nil)
+}
+
+func setFiniteLimits(t *testing.T, processID int, resources []int) {
+	t.Helper()
+	for _, resource := range resources {
+		require.NoError(t, unix.Prlimit(processID, resource, &unix.Rlimit{Cur: 1024, Max: 1024}, nil))
+	}
 }
 
 func TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 const supervisorScript = `trap '' TERM
 kill_processes() {
 	kill -s KILL -- "-$1"
-	for path in $(LC_ALL=C command -p grep -ls "^Max file locks  *$2 " /proc/[0-9]*/limits); do
+	for path in $(LC_ALL=C command -p grep -ls "^Max [a-z ]* $2 " /proc/[0-9]*/limits); do
 		path=${path#/proc/}
 		kill -s KILL "${path%/limits}"
 	done
