@@ -1,11 +1,13 @@
-# A staged release hides the wait for a step
+# A staged release hid the wait for a step
 
 **Found by.** A model, as an independent tester, with real processes.
 
 **How it showed.** The checker of a recorded history saw five servers without a reason. They waited for the step of a plan, and another release had been staged.
 
-**Cause.** By reading, `describeOtherHalt` passes on only the halts and failures of the other release.
+**Cause.** The status of the staged release passed on only the halts and failures of the release that a server is to run.
 
-**Fix.** None was attempted.
+**Fix.** It also passes on the wait for a step, a slot or the controller, unless the server is downloading.
 
-**Test.** `TestStagedReleaseHidesNoWaitForAStep` is the expected failure.
+**Cost.** A waiting server is described twice while another release is staged.
+
+**Tests.** `TestStagedReleaseHidesNoWaitForAStep`, `TestStagedReleaseHidesNoWaitForAGrant`.

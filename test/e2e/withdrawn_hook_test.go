@@ -1,12 +1,9 @@
 package e2e
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestRestartRepeatsNoHookThatAReplacedRollbackHasWithdrawn(t *testing.T) {
@@ -74,12 +71,7 @@ func TestPauseWithholdsACrashedHookThatWaitsForItsTurn(t *testing.T) {
 	log.waitForLineCount(t, 2)
 	queued.Start()
 	queued.WaitForStderr("caught up with the fleet")
-	fleet.waitForServer(queued, "active", "activation hook has not run yet")
-	queuedReason := fleet.getServer(queued).Reason
-	t.Run("reason", func(t *testing.T) {
-		t.Parallel()
-		knownissue.ExpectFailure(t, "status does not name the server whose slot a restarted one awaits", !strings.Contains(queuedReason, "waiting for "+running.Name))
-	})
+	fleet.waitForServer(queued, "active", "activation hook has not run yet; waiting for "+running.Name)
 	fleet.MustRun("pause")
 	queued.WaitForStderr("action=pause")
 	gate.create(t)

@@ -24,6 +24,10 @@ func (c *controlledRelease) describeActivation(node *Node) {
 	case !node.IsHeld:
 	case node.IsSwitched && local.HookState.IsUnfinished():
 		node.State, node.Phase = StateActive, PhaseActivating
+		if local.HookState == HookPending && c.awaitsGrant(node) && node.Source.IsReachable {
+			node.waitReason = joinReasons(cmp.Or(node.Reason, local.Reason), cmp.Or(c.snapshot.explainStoppedController(), c.describeSlotHolders(node.Source.Location)))
+			node.Reason = node.waitReason
+		}
 	case node.IsSwitched && node.Source.IsReachable && local.Health == rollout.HealthUnknown && local.HookState != HookFailed:
 		node.State, node.Phase, node.Reason = StateActive, PhaseActivating, cmp.Or(node.Reason, local.Reason, "waiting for the result of the health check")
 	case node.IsSwitched && node.IsUnhealthy():
@@ -43,11 +47,15 @@ func (c *controlledRelease) describeActivation(node *Node) {
 	}
 }
 
+func (c *controlledRelease) awaitsGrant(node *Node) bool {
+	return node.local.AwaitedPosition == c.release.Position && c.state.GetEntry(node.Name).Phase != rollout.PhaseGranted
+}
+
 // describeWait completes node, which holds the release and has not switched to it.
 func (c *controlledRelease) describeWait(node *Node) {
 	report, member := node.local.ToControllerReport(), node.Source.Member
 	block, halt := c.snapshot.Controller.Channels[c.channelName].FindBlock(c.channel, c.release, member, report), c.getHalt(member.Location)
-	awaitsGrant := report.AwaitedPosition == c.release.Position && c.state.GetEntry(node.Name).Phase != rollout.PhaseGranted
+	awaitsGrant := c.awaitsGrant(node)
 	var reason string
 	switch node.Phase = PhaseActivating; {
 	case !node.Source.IsReachable, node.IsCordoned:
@@ -60,11 +68,11 @@ func (c *controlledRelease) describeWait(node *Node) {
 	case block == rollout.BlockStep && c.plan != nil:
 		node.IsInLaterStep, reason = true, c.describeStepWait(member)
 	case awaitsGrant:
-		reason = cmp.Or(node.local.Reason, "waiting for a slot of rack "+member.String())
+		reason = cmp.Or(node.local.Reason, reasonSlotPrefix+member.String())
 	case node.local.Reason == "" && node.IsReady:
 		node.State = StateVerifying // the switch begins with a check of the files
 	}
-	node.Reason = cmp.Or(reason, node.Reason)
+	node.Reason, node.waitReason = cmp.Or(reason, node.Reason), reason
 }
 
 // describeReportedFailure applies the server's own report of a failed activation, which holds also without a controller.
@@ -80,7 +88,7 @@ func (c *controlledRelease) describeReportedFailure(node *Node, hasMovedOn bool)
 	default:
 		node.Phase = PhaseFailed
 	}
-	node.Reason, node.IsHalted = "", false
+	node.Reason, node.waitReason, node.IsHalted = "", "", false
 }
 
 // isRetryRequested reports whether a retry-hook follows the failure that node reports, and the server can act on it.
@@ -126,23 +134,29 @@ func (c *controlledRelease) describeListedFailure(node *Node, entry rollout.Entr
 // IsUnhealthy reports whether the node is reachable, and its health check fails.
 func (n *Node) IsUnhealthy() bool { return n.Health == rollout.HealthUnhealthy && n.Source.IsReachable }
 
-// describeOtherHalt returns the reason if a halt, or a failure that only the controller remembers, withholds the
-// release that node is to run instead of this one. It sets node.IsHalted or node.State accordingly.
-func (c *controlledRelease) describeOtherHalt(node *Node) string {
+// describeOtherWait returns why the controller withholds the release that node is to run instead of this one, or "".
+// It sets node.IsHalted, node.IsInLaterStep or node.State accordingly.
+func (c *controlledRelease) describeOtherWait(node *Node) string {
 	release := c.channel.SelectRelease(node.Source.Member)
 	if release == nil {
 		return ""
 	}
-	if state := c.snapshot.Controller.Channels[c.channelName].FindRollout(release.Position); state.GetHalt(node.Source.Location) == rollout.HaltNone && state.GetEntry(node.Name).Cause == "" {
+	state := c.snapshot.Controller.Channels[c.channelName].FindRollout(release.Position)
+	// A download has its own reasons.
+	mayWait := node.State != StateDownloading && (node.local.ActivePosition.Compare(release.Position) < 0 || node.local.AwaitedPosition == release.Position)
+	if !mayWait && state.GetHalt(node.Source.Location) == rollout.HaltNone && state.GetEntry(node.Name).Cause == "" {
 		return ""
 	}
 	switch other := c.describeSelectedRelease(node.Source); {
 	case other.IsHalted:
 		node.IsHalted = true
-		return other.Reason
+		return other.waitReason
 	case other.Phase == PhaseFailed && !other.IsSwitched && node.local.FailedPosition == (record.Position{}) && !node.IsUnhealthy():
 		node.State = StateFailed
 		return other.Reason
+	case mayWait && other.Phase == PhaseActivating:
+		node.IsInLaterStep = other.IsInLaterStep
+		return other.waitReason
 	default:
 		return ""
 	}

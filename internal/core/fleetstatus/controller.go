@@ -92,6 +92,8 @@ type controlledRelease struct {
 	failures     []rollout.Failure // the result of Snapshot.ListFailures
 	hasRetry     bool              // one of failures IsRetrying
 	stepActivity string            // cached by describeStepWait
+	// slotHolders has the names of the granted servers of each rack. It is cached by describeSlotHolders.
+	slotHolders map[topology.Location][]string
 	// others caches the channel's other releases.
 	others map[*record.Release]*controlledRelease
 }
@@ -192,4 +194,26 @@ func (c *controlledRelease) describeStepWait(member topology.Member) string {
 		c.stepActivity = c.snapshot.DescribePlan(c.channelName, c.plan).describeActivity()
 	}
 	return fmt.Sprintf("waiting for step %d of the plan; step %d %s", c.plan.FindStepIndex(member)+1, c.state.StepIndex+1, c.stepActivity)
+}
+
+const reasonSlotPrefix = "waiting for a slot of rack "
+
+// describeSlotHolders returns why a server of the rack at location has no grant to repeat its hook.
+// No rollout need be in progress then, so the rest of the status may not show the granted servers.
+func (c *controlledRelease) describeSlotHolders(location topology.Location) string {
+	if c.slotHolders == nil {
+		c.slotHolders = map[topology.Location][]string{}
+		for _, state := range c.snapshot.Controller.Channels[c.channelName].Rollouts {
+			for name, entry := range state.Entries {
+				isReplaced := state.Position != c.release.Position && entry.IsSilent()
+				if entry.Phase == rollout.PhaseGranted && !entry.IsExempt && !isReplaced && !c.snapshot.State.IsCordoned(name) {
+					c.slotHolders[entry.Location] = append(c.slotHolders[entry.Location], name)
+				}
+			}
+		}
+	}
+	if names := record.MergeNames(c.slotHolders[location]); len(names) > 0 {
+		return fmt.Sprintf("waiting for %s to free a slot of rack %s", JoinNames(names, maxNameCount), location)
+	}
+	return reasonSlotPrefix + location.String()
 }

@@ -3,6 +3,7 @@ package fleetstatus
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"rackswarm/internal/core/rollout"
@@ -108,6 +109,8 @@ type Node struct {
 	Explanation string `json:"-"`
 
 	local *ChannelReport // never nil
+	// waitReason is why the controller withholds the activation, or is empty.
+	waitReason string
 	// isSelected is set if the server is to run the release.
 	isSelected bool
 	// isDeferred is set while the node downloads another release of the channel first.
@@ -180,16 +183,24 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 		if !source.IsOrigin && (release == channel.Active || release == channel.SelectRelease(source.Member)) {
 			c.describeActivation(node)
 		} else if !source.IsOrigin {
-			otherReason = cmp.Or(c.describeOtherHalt(node), otherReason)
+			node.waitReason = c.describeOtherWait(node)
+			otherReason = cmp.Or(node.waitReason, otherReason)
 		}
 	}
 	// No other release hides the failure of the one that the server is to run, or of a former canary.
 	selected := channel.SelectRelease(source.Member)
 	hasFailed := local.FailedPosition != (record.Position{}) && (selected == nil || local.FailedPosition.Compare(selected.Position) >= 0)
-	if hasFailed && !c.isRetryRequested(node) || node.IsUnhealthy() {
-		node.State, node.Reason = StateFailed, joinReasons(local.Reason, cmp.Or(node.Reason, otherReason))
-	} else if node.IsHalted && local.HookState == HookFailed { // The halt withholds the release that would replace the failed one.
-		node.State, node.Reason = StateFailed, joinReasons(cmp.Or(node.Reason, otherReason), local.Reason)
+	switch {
+	case hasFailed && !c.isRetryRequested(node) || node.IsUnhealthy():
+		node.State, node.Reason = StateFailed, mergeReasons(local.Reason, cmp.Or(node.Reason, otherReason))
+	case !hasFailed && selected != nil && (local.FailedPosition != record.Position{} || local.HookState == HookFailed):
+		// Nor does the release that is to replace a failed one. While that is withheld, nothing restores the service.
+		node.Reason = mergeReasons(cmp.Or(node.Reason, otherReason), local.Reason)
+		if local.HookState == HookFailed && (node.IsHalted || node.IsInLaterStep || s.State.Limits.IsReleasePaused(selected)) {
+			node.State = StateFailed
+		}
+	default:
+		node.Reason = cmp.Or(node.Reason, node.waitReason)
 	}
 	if node.IsReverted {
 		node.HookState = HookFailed
@@ -282,4 +293,16 @@ func joinReasons(first, second string) string {
 		return first + second
 	}
 	return first + "; " + second
+}
+
+// mergeReasons is joinReasons, but omits a reason that the other contains.
+func mergeReasons(first, second string) string {
+	switch {
+	case strings.Contains(first, second):
+		return first
+	case strings.Contains(second, first):
+		return second
+	default:
+		return joinReasons(first, second)
+	}
 }
