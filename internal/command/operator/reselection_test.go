@@ -12,6 +12,7 @@ import (
 	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/test/knownissue"
 )
 
 // buildRollouts returns the state after one good rollout for each of steps, which is a release name, with "<" before it for a rollback.
@@ -106,4 +107,15 @@ func TestRepetitionsDisplaceNoRollback(t *testing.T) {
 	}
 	require.Len(t, buildRollouts(steps, "").GetChannel(record.DefaultChannel).Reselections, record.MaxReselectionCount)
 	require.Equal(t, "v1", selectCordonedRelease(steps, 1, ""))
+}
+
+func TestCordonedServerFollowsARollbackBeyondTheReselectionLimit(t *testing.T) {
+	steps := []string{"v1", "v2", "<v1"}
+	for index := range record.MaxReselectionCount + 1 {
+		require.Equal(t, "v1", selectCordonedRelease(steps, 1, ""), index)
+		steps = append(steps, fmt.Sprint("good", index), fmt.Sprint("bad", index), fmt.Sprint("<good", index))
+	}
+	actual := selectCordonedRelease(steps, 1, "")
+	require.Contains(t, []string{"v1", "v2"}, actual)
+	knownissue.ExpectFailure(t, "the record has dropped the rollback, so the server keeps the withdrawn release", actual == "v2")
 }
