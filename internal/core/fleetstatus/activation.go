@@ -37,7 +37,7 @@ func (c *controlledRelease) describeActivation(node *Node) {
 	default:
 		c.describeWait(node)
 	}
-	if local.FailedPosition == release.Position || node.IsSwitched && local.HookState == HookFailed {
+	if c.translateFailedPosition(local) == release.Position || node.IsSwitched && local.HookState == HookFailed {
 		c.describeReportedFailure(node, hasMovedOn)
 	} else {
 		c.describeListedFailure(node, entry, hasMovedOn)
@@ -49,6 +49,10 @@ func (c *controlledRelease) describeActivation(node *Node) {
 
 func (c *controlledRelease) awaitsGrant(node *Node) bool {
 	return node.local.AwaitedPosition == c.release.Position && c.state.GetEntry(node.Name).Phase != rollout.PhaseGranted
+}
+
+func (c *controlledRelease) translateFailedPosition(local *ChannelReport) record.Position {
+	return rollout.TranslateFailedPosition(c.channel, local.FailedPosition)
 }
 
 // describeWait completes node, which holds the release and has not switched to it.

@@ -87,7 +87,7 @@ func (r *Rollout) countResults() (counts resultCounts) {
 			counts.succeeded++
 		case server.Phase == PhaseSilent:
 			counts.unreachable++
-		case server.HasFailed, server.local.FailedPosition == r.Release.Position, server.IsSwitched && server.IsUnhealthy():
+		case server.HasFailed, r.controlled.translateFailedPosition(server.local) == r.Release.Position, server.IsSwitched && server.IsUnhealthy():
 			counts.failed++
 		case server.Phase == PhaseActive, server.hasLoadedRelease(), r.runsEarlierPosition(server):
 			counts.succeeded++

@@ -189,7 +189,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	}
 	// No other release hides the failure of the one that the server is to run, or of a former canary.
 	selected := channel.SelectRelease(source.Member)
-	hasFailed := local.FailedPosition != (record.Position{}) && (selected == nil || local.FailedPosition.Compare(selected.Position) >= 0)
+	hasFailed := local.FailedPosition != (record.Position{}) && (selected == nil || c.translateFailedPosition(local).Compare(selected.Position) >= 0)
 	switch {
 	case hasFailed && !c.isRetryRequested(node) || node.IsUnhealthy():
 		node.State, node.Reason = StateFailed, mergeReasons(local.Reason, cmp.Or(node.Reason, otherReason))

@@ -190,7 +190,7 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 	report := server.Report
 	isRunning := report.RunningPosition == rollout.Position || report.hasWrongVariant() && report.RunningName == rollout.ReleaseName
 	switch {
-	case report.FailedPosition == rollout.Position && report.FailureRecordPosition.Compare(entry.RecordPosition) >= 0:
+	case report.FailedPosition == rollout.Position && report.FailureRecordPosition.Compare(entry.RecordPosition) >= 0, p.hasUnlistedFailure(rollout, server, entry):
 		entry.Phase, entry.Cause, entry.RecordPosition, entry.IsRetry = PhaseFailed, truncateCause(report.FailureCause), report.FailureRecordPosition, false
 		entry.RevokedRetryPosition = record.Position{}
 		if entry.RecordPosition.Compare(rollout.HaltClearedPosition) < 0 {

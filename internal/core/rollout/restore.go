@@ -133,6 +133,23 @@ func hasPassedMovedRelease(channel record.Channel, release *record.Release, memb
 	return rank != report.RunningPosition && (rank.Compare(release.Position) > 0 || rank == release.Position && !isRepeated)
 }
 
+// TranslateFailedPosition returns failedPosition, or the position to which a recovery has moved its release.
+func TranslateFailedPosition(channel record.Channel, failedPosition record.Position) record.Position {
+	if rank := channel.TranslatePosition(failedPosition); rank != failedPosition {
+		if release := findRelease(channel, rank); release != nil && release.IsMoved() {
+			return rank
+		}
+	}
+	return failedPosition
+}
+
+// hasUnlistedFailure reports whether the release of rollout has failed on server before a recovery moved it, and no entry shows that.
+// One that clear-halt has accepted is not inherited, and still counts in its step.
+func (p *pass) hasUnlistedFailure(rollout *Rollout, server *Server, entry Entry) bool {
+	return entry.Phase <= PhaseUnknown && TranslateFailedPosition(p.channel, server.Report.FailedPosition) == rollout.Position &&
+		p.getEffectiveEntry(rollout, server.Name).Cause == ""
+}
+
 // resolveRunningName returns the name that channel has for the server's release. A recovery renames a discarded one whose name is taken.
 func resolveRunningName(channel record.Channel, report Report) string {
 	if index := slices.IndexFunc(channel.Recent, func(release record.Release) bool { return release.Position == report.RunningPosition }); index >= 0 && report.RunningName != "" {
