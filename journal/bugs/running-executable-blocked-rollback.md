@@ -6,10 +6,13 @@
 
 **Cause.** Mapped pages hide the device there, and a running executable cannot be written, so its reread needs a copy.
 
-**Fix.** The agent makes that copy when it closes the release, so the inode that a rollback reads is mapped by nobody. This is a partial fix: it fails if the disk is full by then, if the release is still open, or if the program is started again from its directory.
+**Fix.** The agent makes that copy when it closes the release, so the inode that a rollback reads is mapped by nobody. That failed if the disk was full by then, if the release was still open, or if the program was started again from its directory.
+So each activation, and the scrub of an active release, also preallocates a spare file for each such ELF file, and a reread without space copies into that. The planner counts spare files as free, and deletes them all before it grants a release their space or evicts anything.
 
-**Cost.** One copy of each such ELF file.
+**Cost.** One copy of each such ELF file, and its size in free space, only where neither direct I/O nor the device is available.
 
-**Not done.** Freeing a reserve gains nothing if root has used the reserved blocks. A preallocated spare for each executable would close the rest, and was not built.
+**Limits.** A spare file is missing if it has never fitted beside the reserve, if a download has taken the space since the release was last active, or after its use. The closing copy then remains.
 
-**Tests.** `TestRollbackToARunningExecutableNeedsNoBlockOfAJournaledDisk`; the rest is the expected failure `TestRunningExecutableIsRereadIfTheJournaledDiskFillsBeforeItsReleaseIsClosed`
+**Other options.** Freeing a reserve gains nothing if root has used the reserved blocks. A spare file that never yields would refuse releases that fit.
+
+**Tests.** `TestRollbackToARunningExecutableNeedsNoBlockOfAJournaledDisk`, `TestRunningExecutableIsRereadIfTheJournaledDiskFillsBeforeItsReleaseIsClosed`, `TestSpareFileYieldsItsSpaceToARelease`, `TestExecutableHasASpareFileOnlyIfItCannotBeRereadOtherwise`.

@@ -72,6 +72,7 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 		return fmt.Errorf("%w: %w", ErrSymlinkNotSynced, newDiskError(err))
 	}
 	s.createSpareSymlinks(r.id)
+	r.createSpareFiles()
 	return nil
 }
 

@@ -164,7 +164,7 @@ func (s *Store) removeIndex(id manifest.Digest) error {
 	delete(s.manifestErrorTimes, id)
 	s.mutex.Unlock()
 	var errs []error
-	for _, path := range append(s.listSpareSymlinks(id), s.getHashesPath(id), s.getReloadMarkerPath(id), s.getManifestCopyPath(id), s.getIndexPath(id)) {
+	for _, path := range append(s.listSpareSymlinks(id), s.getSpareFilesPath(id), s.getHashesPath(id), s.getReloadMarkerPath(id), s.getManifestCopyPath(id), s.getIndexPath(id)) {
 		errs = append(errs, s.disk.removeAll(path))
 	}
 	return errors.Join(errs...)

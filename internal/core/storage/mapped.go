@@ -14,6 +14,7 @@ import (
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/directio"
+	"rackswarm/internal/support/durable"
 )
 
 // Without real direct I/O, as on ext4 with data=journal, a page that a process has mapped is always read from memory.
@@ -88,7 +89,7 @@ func (s *Store) rewriteIfOpen(ctx context.Context, id manifest.Digest, cached *c
 }
 
 // rewriteExtents voids the seal of file. It substitutes a copy for a file that it cannot write, such as a running executable.
-// Without space for that, it succeeds only if it can read the device.
+// Without space for that, it succeeds only if it can read the device, or has a spare file.
 func (r *Release) rewriteExtents(ctx context.Context, file int, extents []int32) error {
 	s, path := r.store, r.getFilePath(file)
 	r.logger.Info("rewriting a mapped file, since the file system cannot read its device", "path", r.manifest.Files[file].Path)
@@ -105,6 +106,9 @@ func (r *Release) rewriteExtents(ctx context.Context, file int, extents []int32)
 		}
 		if err = r.replaceWithCopy(file, true); err != nil && !slices.ContainsFunc(extents, isUnverified) {
 			return nil
+		}
+		if durable.IsOutOfSpace(err) && r.hasSpareFile(file) {
+			err = r.replaceWithSpareFile(file)
 		}
 	} else {
 		err = errors.Join(r.writeIntactExtents(ctx, target, extents), s.disk.sync(target), target.Close())
@@ -153,11 +157,12 @@ func isHiddenProgram(path string) bool {
 		return false
 	}
 	defer h.release()
-	magic, isFromCache, err := h.readIntoBuffer(new(directio.Buffer), 0, len(elf.ELFMAG))
-	if err != nil || string(magic) != elf.ELFMAG {
-		return false
-	}
-	return isFromCache || directio.IsHiddenByCache(h.file, h.direct.Load(), 0, int(h.opened.size))
+	return h.isProgram() && directio.IsHiddenByCache(h.file, h.direct.Load(), 0, int(h.opened.size))
+}
+
+func (h *handle) isProgram() bool {
+	magic, _, err := h.readIntoBuffer(new(directio.Buffer), 0, len(elf.ELFMAG))
+	return err == nil && string(magic) == elf.ELFMAG
 }
 
 // checkExtentOnDevice repeats a check with isFromCache, for a caller that may change nothing.

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"debug/elf"
 	"errors"
 	"fmt"
 	"os"
@@ -14,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // denyDeviceAccess makes an open of the block device of directory fail with EACCES. It requires enterMountNamespace.
@@ -92,9 +93,41 @@ func TestRunningExecutableIsRereadIfTheJournaledDiskFillsBeforeItsReleaseIsClose
 	}
 	previous := replaceRunningRelease(t)
 	exhaustFileSystem(t, previous.store.directory)
-	fault := previous.rereadUntilFault()
-	if fault != nil {
-		require.ErrorIs(t, fault, ErrDiskFull)
+	mappedInode := mustStatFile(t, previous.getPath("cat.sh")).inode
+	require.NoError(t, previous.rereadUntilFault())
+	previous.activate()
+	require.NotEqual(t, mappedInode, mustStatFile(t, previous.getPath("cat.sh")).inode, "the blocks of the mapped file were never reread")
+}
+
+func TestSpareFileYieldsItsSpaceToARelease(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
 	}
-	knownissue.ExpectFailure(t, "without root, a switch to a running executable needs space for its copy on ext4 with data=journal", fault != nil)
+	store := openStore(t, mountFileSystem(t, "-o", "loop,data=journal", createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
+	denyDeviceAccess(t, store.directory)
+	const programSize = 8 * mebibyte
+	active := installRelease(t, store, newFixture(content{"program.sh": append([]byte(elf.ELFMAG), make([]byte, programSize)...)}))
+	require.True(t, active.hasSpareFile(0))
+	fillFileSystem(t, store, testReserveBytes+mebibyte)
+	installRelease(t, store, newFixture(content{"model": bytes.Repeat([]byte{1}, programSize/2)}))
+	require.False(t, active.hasSpareFile(0))
+}
+
+func TestExecutableHasASpareFileOnlyIfItCannotBeRereadOtherwise(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	for _, options := range []string{"loop", "loop,data=journal"} {
+		for _, isDeviceReadable := range []bool{false, true} {
+			store := openStore(t, mountFileSystem(t, "-o", options, createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
+			if !isDeviceReadable {
+				denyDeviceAccess(t, store.directory)
+			}
+			active := installRelease(t, store, newFixture(content{"a.sh": []byte("#!/bin/sh"), "b.sh": []byte(elf.ELFMAG)}))
+			require.False(t, active.hasSpareFile(0))
+			require.Equal(t, options != "loop" && !isDeviceReadable, active.hasSpareFile(1), "options %s, isDeviceReadable %t", options, isDeviceReadable)
+			require.NoError(t, store.removeIndex(active.id))
+			require.Zero(t, store.measureSpareFiles())
+		}
+	}
 }

@@ -20,16 +20,23 @@ func (l *layout) getReplacementPath(file int) string {
 // replaceWithCopy gives file a new inode that has its written extents. After an error, the file is unchanged.
 // With mayUseReserve, the copy can take half of the free space despite the reserve. The caller holds the file's openMutex.
 func (r *Release) replaceWithCopy(file int, mayUseReserve bool) error {
-	s, path, temporaryPath := r.store, r.getFinalPath(file), r.getReplacementPath(file)
+	s, temporaryPath := r.store, r.getReplacementPath(file)
 	if err := r.checkSpaceForCopy(file, mayUseReserve); err != nil {
 		return err
 	}
 	err := s.copyFile(r.layout, file, r.listWrittenExtents(file), temporaryPath, r.readRun)
 	if err == nil {
-		err = s.disk.rename(temporaryPath, path)
+		err = r.renameCopy(file, temporaryPath)
 	}
+	return errors.Join(err, s.disk.removeAll(temporaryPath))
+}
+
+// renameCopy durably replaces file by the one at copyPath.
+func (r *Release) renameCopy(file int, copyPath string) error {
+	s, path := r.store, r.getFinalPath(file)
+	err := s.disk.rename(copyPath, path)
 	s.handles.evict(path)
-	return errors.Join(err, s.disk.removeAll(temporaryPath), s.disk.syncPath(filepath.Dir(path)))
+	return errors.Join(err, s.disk.syncPath(filepath.Dir(path)))
 }
 
 func (r *Release) checkSpaceForCopy(file int, mayUseReserve bool) error {
@@ -68,6 +75,11 @@ func (s *Store) copyFile(l *layout, file int, extents []int32, targetPath string
 	if err := s.disk.removeAll(targetPath); err != nil {
 		return err
 	}
+	return s.fillFile(l, file, extents, targetPath, readRun)
+}
+
+// fillFile is copyFile into the blocks of any existing file at targetPath.
+func (s *Store) fillFile(l *layout, file int, extents []int32, targetPath string, readRun func(copied run, data []byte) error) error {
 	target, err := s.disk.openWritable(targetPath)
 	if err != nil {
 		return err

@@ -136,6 +136,9 @@ func (r *Release) scrubDirectories() {
 		return
 	}
 	// The next step tries again after any error.
+	if r.store.isActivated(r.id) {
+		r.createSpareFiles()
+	}
 	differences, _ := r.compareTree()
 	for _, path := range differences.wrongModeDirectories {
 		_ = r.store.disk.chmod(filepath.Join(r.directory, path), publicDirectoryMode)

@@ -175,16 +175,13 @@ func (r *Release) evictReleases(ctx context.Context) error {
 	var attempted []deletable
 	checks := evictionChecks{}
 	defer checks.endEvictions()
-	for {
+	for spare := s.measureSpareFiles(); ; {
 		usage, err := s.measureUsage(ctx)
 		if err != nil {
 			return err
 		}
-		for index, item := range usage.items {
-			if slices.Contains(attempted, item) {
-				usage.Releases[index].Class = retention.ClassPinned // What remains of it cannot be deleted.
-			}
-		}
+		usage.Free = usage.Free.Add(spare)
+		usage.pinItems(attempted) // What remains of them cannot be deleted.
 		if s.isActivated(r.id) {
 			usage.Reserve = retention.Space{} // The service needs its model repaired more than it needs free space.
 		}
@@ -198,6 +195,11 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+		if spare != (retention.Space{}) {
+			_ = s.removeSpareFiles(ctx, spare) // The next plan measures what it has freed.
+			spare = retention.Space{}
+			continue
 		}
 		if len(deleted) == 0 {
 			usage.suspendDisplacedReleases(requester)
@@ -216,6 +218,14 @@ func (r *Release) evictReleases(ctx context.Context) error {
 			return err
 		}
 		r.measureReservations(r.listAllFiles())
+	}
+}
+
+func (u *diskUsage) pinItems(pinned []deletable) {
+	for index, item := range u.items {
+		if slices.Contains(pinned, item) {
+			u.Releases[index].Class = retention.ClassPinned
+		}
 	}
 }
 

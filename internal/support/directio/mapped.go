@@ -11,14 +11,19 @@ import (
 
 // This file handles the pages that Linux does not evict, because a process has mapped them.
 
-// IsHiddenByCache evicts a range, and reports whether ReadFromDevice would still return a part of it from memory, on a
-// device without checksums. direct is the result of Open for file, or nil if the file system has refused that.
-func IsHiddenByCache(file, direct *os.File, offset int64, size int) bool {
+// CanBeHiddenByCache reports whether IsHiddenByCache is true of a range of file while a process has mapped that.
+func CanBeHiddenByCache(file, direct *os.File) bool {
 	// The layers of an overlay may have no device either.
 	if slices.Contains([]uint32{unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}, getFileSystemType(file)) {
 		return false
 	}
-	if direct != nil && bypassesPageCache(direct) {
+	return direct == nil || !bypassesPageCache(direct)
+}
+
+// IsHiddenByCache evicts a range, and reports whether ReadFromDevice would still return a part of it from memory, on a
+// device without checksums. direct is the result of Open for file, or nil if the file system has refused that.
+func IsHiddenByCache(file, direct *os.File, offset int64, size int) bool {
+	if !CanBeHiddenByCache(file, direct) {
 		return false
 	}
 	reopened, err := reopenFile(file)
