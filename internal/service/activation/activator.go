@@ -1,7 +1,8 @@
 // Package activation performs the actions of an activationstate.Machine, and stores its state.
 //
 // The goroutine of Activator.Run owns the machine. It stores each change before it
-// starts the next action, and before other goroutines can read that change.
+// starts the next action, and before other goroutines can read that change. Only the
+// result of a health check is readable before it is stored.
 package activation
 
 import (
@@ -70,7 +71,7 @@ type Activator struct {
 	hookExits     chan chan<- struct{} // see storeHookExit
 	// These are values of eventCount: the end of the last drain, and the argument of reportUndrain.
 	drainEvent, undrainEvent atomic.Uint64
-	published                atomic.Pointer[activationstate.Machine]
+	published                publishedMachine
 	gapPosition              *record.Position // see history.GapPosition
 	watchdog                 switchWatchdog
 	hookOutput               atomic.Pointer[outputRecorder]
@@ -134,7 +135,7 @@ func (a *Activator) killInterruptedHook(stored *history) {
 
 // GetMachine returns an immutable snapshot. It never waits for the disk.
 func (a *Activator) GetMachine() *activationstate.Machine {
-	return cmp.Or(a.watchdog.failed.Load(), a.published.Load())
+	return cmp.Or(a.watchdog.failed.Load(), a.published.snapshot.Load())
 }
 
 // GetSwitchError returns the disk fault that delays the running switch, or nil.
@@ -151,16 +152,18 @@ func (a *Activator) Wake() { a.wake.Notify() }
 // Run performs the machine's actions and health checks until ctx ends. It then awaits them, and stores the clean exit.
 func (a *Activator) Run(ctx context.Context) {
 	var action worker[activationstate.Result]
-	var healthChecks worker[string]
+	var healthChecks worker[struct{}]
 	for hasHookEnded := false; ctx.Err() == nil; {
 		next := a.decide()
-		if hasHookEnded {
-			a.config.OnHookEnd()
-		}
-		if hasHookEnded = false; !a.machine.NeedsHealthChecks() {
+		if !a.machine.NeedsHealthChecks() {
 			healthChecks.stop()
+			a.published.moveHealthChecks(&a.machine) // They must not apply to the next hook.
 		} else if healthChecks.results == nil {
 			healthChecks.start(ctx, a.prepareHealthChecks())
+		}
+		if hasHookEnded {
+			a.config.OnHookEnd()
+			hasHookEnded = false
 		}
 		if next.Kind == activationstate.ActionCancel {
 			action.cancel()
@@ -187,13 +190,12 @@ func (a *Activator) Run(ctx context.Context) {
 				a.machine.AbortAttempt(hungSwitchCause)
 			}
 			hasHookEnded, a.hookRunID = a.hookRunID != "", ""
-		case failureCause := <-healthChecks.results:
-			a.machine.ApplyHealthCheck(failureCause)
 		case <-a.wake:
 		case <-ctx.Done():
 		}
 	}
-	if healthChecks.stop(); action.results != nil {
+	healthChecks.stop()
+	if a.published.moveHealthChecks(&a.machine); action.results != nil {
 		a.machine.FinishAction(<-action.results)
 		action.stop()
 	}
@@ -204,6 +206,7 @@ func (a *Activator) Run(ctx context.Context) {
 }
 
 func (a *Activator) decide() activationstate.Action {
+	a.published.moveHealthChecks(&a.machine)
 	hasDrainAdopter := a.hasDrainAdopter() // A channel that has become idle has called reportUndrain before.
 	if a.isUndrainedByOther() {
 		a.machine.HasFailedUndrain = false
@@ -237,8 +240,7 @@ func (a *Activator) commitChanges() {
 			a.config.Logger.Warn("activation history not saved; a hook runs again after a restart", "error", err)
 		}
 	}
-	if a.saveError.Store(&err); !reflect.DeepEqual(&a.machine, a.published.Load()) {
-		a.published.Store(new(a.machine))
+	if a.saveError.Store(&err); a.published.replaceMachine(a.machine) {
 		a.config.OnChange()
 	}
 }

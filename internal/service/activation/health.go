@@ -37,10 +37,10 @@ func (c HealthCheck) waitUntilHealthy(ctx context.Context, input hookInput) (las
 	}
 }
 
-// prepareHealthChecks returns the function that checks the current release periodically. It sends "" for a success.
-func (a *Activator) prepareHealthChecks() func(context.Context, chan<- string) {
+// prepareHealthChecks returns the function that checks the current release periodically. It never waits for Run.
+func (a *Activator) prepareHealthChecks() func(context.Context, chan<- struct{}) {
 	check, input := a.config.Hook.HealthCheck, a.newHookInput(a.machine.Current, a.machine.PreviousName, rand.Text())
-	return func(ctx context.Context, failureCauses chan<- string) {
+	return func(ctx context.Context, _ chan<- struct{}) {
 		for failureCause := ""; ; wakeup.Sleep(ctx, check.Interval) {
 			switch err := check.run(ctx, input); {
 			case ctx.Err() != nil:
@@ -54,10 +54,10 @@ func (a *Activator) prepareHealthChecks() func(context.Context, chan<- string) {
 				a.config.Logger.Info("health check passed again", "release", input.releaseName)
 				failureCause = ""
 			}
-			select {
-			case failureCauses <- failureCause:
-			case <-ctx.Done():
+			if a.published.addHealthCheck(failureCause) {
+				a.config.OnChange()
 			}
+			a.Wake()
 		}
 	}
 }
