@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -80,7 +79,7 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, reread
 	defer o.progress.showStatus(func() string {
 		return fmt.Sprintf("Waiting for a holder to reread release %q (--skip-rehash omits this)", name)
 	})()
-	snapshot := o.fetchCurrentSnapshot(ctx) // If it is nil, findIntactCopy waits for one.
+	snapshot := o.fetchCurrentSnapshot(ctx, func(*fleetstatus.Snapshot) bool { return true }) // If it is nil, findIntactCopy waits for one.
 	for _, content := range rereads.pending {
 		wait := &holderWait{channel: o.channel, release: content, position: rereads.position, snapshot: snapshot}
 		if err := o.findIntactCopy(ctx, wait, leases.getLease(o.dialer, content.Variant)); err != nil {
@@ -100,29 +99,6 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, reread
 		}
 	}
 	return nil
-}
-
-// fetchCurrentSnapshot is fetchOptionalSnapshot with replaceStaleSnapshot. It returns nil after an error.
-func (o *Operator) fetchCurrentSnapshot(ctx context.Context) *fleetstatus.Snapshot {
-	first, err := o.fetchOptionalSnapshot(ctx)
-	if err != nil {
-		return nil
-	}
-	return replaceStaleSnapshot(ctx, first, o.trackers.GetSufficientSnapshot)
-}
-
-// replaceStaleSnapshot returns first if its tracker can commit a record. Otherwise first may lack
-// records, so it returns the result of getMerged, unless that fails.
-func replaceStaleSnapshot(ctx context.Context, first *fleetstatus.Snapshot,
-	getMerged func(context.Context, func(*fleetstatus.Snapshot) bool) (*fleetstatus.Snapshot, error),
-) *fleetstatus.Snapshot {
-	isCurrent := func(snapshot *fleetstatus.Snapshot) bool { return snapshot.Group.Problem == "" }
-	if !isCurrent(first) {
-		if merged, err := getMerged(ctx, isCurrent); err == nil {
-			return merged
-		}
-	}
-	return first
 }
 
 // findLaterRelease returns the release of current to which a rollback to targetName yields, or nil: another that servers may run, and whose
@@ -164,44 +140,19 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *
 			return err
 		}
 	}
-	var origins, servers []*fleetstatus.NodeStatus
-	for _, holder := range wait.snapshot.ListChannelHolders(o.channel, wait.release.ManifestDigest) {
-		if holder.IsReachable && holder.IsOrigin {
-			origins = append(origins, holder)
-		} else if holder.IsReachable {
-			servers = append(servers, holder)
-		}
-	}
-	// Otherwise one rack that has just failed would use up the attempts.
-	rand.Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
-	forwarderAddresses := listForwarderAddresses(wait.snapshot)
 	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
-	rereadCopy := func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
-		lease.addAddresses(holder.Address)
-		ctx, cancel := context.WithTimeout(ctx, computeRollbackRereadTimeout(wait.release.SizeBytes, len(forwarderAddresses)))
-		defer cancel()
-		return requestReread(holder, forwarderAddresses, newRereadSender(ctx, o.dialer, reread))
+	search := &copySearch{
+		wait: wait, getMerged: o.trackers.GetSufficientSnapshot,
+		findPartialHolders: func() []*fleetstatus.NodeStatus { return wait.findPartialHolders(ctx, o.dialer) },
+		reread: func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
+			lease.addAddresses(holder.Address)
+			forwarderAddresses := listForwarderAddresses(wait.snapshot)
+			ctx, cancel := context.WithTimeout(ctx, computeRollbackRereadTimeout(wait.release.SizeBytes, len(forwarderAddresses)))
+			defer cancel()
+			return requestReread(holder, forwarderAddresses, newRereadSender(ctx, o.dialer, reread))
+		},
 	}
-	isVerified, holders, damagedCount := rereadUntilComplete(ctx, slices.Concat(origins, servers), rereadCopy, func() []*fleetstatus.NodeStatus {
-		return wait.findPartialHolders(ctx, o.dialer)
-	})
-	if isVerified || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	if len(holders) == 0 {
-		return wait.explainMissingHolder()
-	}
-	var names []string
-	for _, holder := range holders {
-		names = append(names, holder.Name)
-	}
-	slices.Sort(names)
-	joinedNames := fleetstatus.EscapeText(fleetstatus.JoinNames(names, statusNameCount))
-	if damagedCount == len(holders) {
-		return fmt.Errorf("cannot roll back to release %q: every copy is damaged (%s); roll back to another release, or publish this one again", wait.release.Name, joinedNames)
-	}
-	return fmt.Errorf("cannot roll back to release %q: no holder (%s) has confirmed an intact copy, directly or through an origin or a tracker; "+
-		"repeat the command once one answers, or add --skip-rehash to roll back without the reread", wait.release.Name, joinedNames)
+	return search.findCopy(ctx)
 }
 
 // computeRollbackRereadTimeout ends only a reread that hangs: it allows for a twentieth of minRereadBytesPerSecond, since its expiry may refuse the rollback.
@@ -223,24 +174,6 @@ func listForwarderAddresses(snapshot *fleetstatus.Snapshot) (addresses []string)
 		otherMembers = slices.DeleteFunc(otherMembers, func(member string) bool { return member == tracker.Address || member == tracker.MemberAddress })
 	}
 	return append(addresses, otherMembers...)
-}
-
-// rereadUntilComplete is rereadUntilIntact, but also accepts the result of findPartialHolders once each of those nodes has been asked to reread.
-// Such a node may have a whole copy that the trackers have yet to list. asked are holders and those nodes.
-func rereadUntilComplete(ctx context.Context, holders []*fleetstatus.NodeStatus, reread func(context.Context, *fleetstatus.NodeStatus) (isIntact bool, err error),
-	findPartialHolders func() []*fleetstatus.NodeStatus,
-) (isVerified bool, asked []*fleetstatus.NodeStatus, damagedCount int) {
-	for {
-		hasIntactCopy, count := rereadUntilIntact(ctx, holders, reread)
-		if asked, damagedCount = append(asked, holders...), damagedCount+count; hasIntactCopy || damagedCount < len(asked) {
-			return hasIntactCopy, asked, damagedCount
-		}
-		partialHolders := findPartialHolders()
-		holders = slices.DeleteFunc(slices.Clone(partialHolders), func(node *fleetstatus.NodeStatus) bool { return slices.Contains(asked, node) })
-		if len(holders) == 0 {
-			return partialHolders != nil, asked, damagedCount
-		}
-	}
 }
 
 // rereadUntilIntact calls reread for maxAskedServerCount of holders at a time. It stops

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
 )
 
@@ -159,21 +160,20 @@ func TestRollbackYieldsToACanaryAfterAnotherRollbackToItsTarget(t *testing.T) {
 }
 
 func TestRollbackRereadsAHolderThatTheTrackersHaveYetToList(t *testing.T) {
-	unlisted := []*fleetstatus.NodeStatus{{}}
+	target, unlisted := fleetstatustest.NewRelease("v1", 1), fleetstatustest.NewServer("unlisted")
 	for _, isStillComplete := range []bool{false, true} {
-		isReread := false
-		isVerified, asked, damagedCount := rereadUntilComplete(t.Context(), nil, func(context.Context, *fleetstatus.NodeStatus) (bool, error) {
-			isReread = true
-			return false, nil
-		}, func() []*fleetstatus.NodeStatus {
-			if isReread && !isStillComplete {
+		search := &copySearch{
+			wait:   &holderWait{channel: record.DefaultChannel, release: target, snapshot: fleetstatustest.NewSnapshot(record.Channel{}, unlisted)},
+			reread: func(context.Context, *fleetstatus.NodeStatus) (bool, error) { return false, nil },
+		}
+		search.findPartialHolders = func() []*fleetstatus.NodeStatus {
+			if search.damagedCount > 0 && !isStillComplete {
 				return nil
 			}
-			return unlisted
-		})
-		require.Equal(t, isStillComplete, isVerified)
-		require.Equal(t, unlisted, asked)
-		require.Equal(t, 1, damagedCount)
+			return []*fleetstatus.NodeStatus{&unlisted}
+		}
+		require.Equal(t, isStillComplete, search.findCopy(t.Context()) == nil)
+		require.Equal(t, []string{"unlisted"}, search.askedNames)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -29,7 +30,7 @@ func TestRereadRequestsAnotherSnapshotAfterOneWithoutALeader(t *testing.T) {
 			assert.NoError(t, compressor.Close())
 		}
 	})
-	snapshot := connectToMockTracker(t, credentialstest.NewFleet(t), routes).fetchCurrentSnapshot(t.Context())
+	snapshot := connectToMockTracker(t, credentialstest.NewFleet(t), routes).fetchCurrentSnapshot(t.Context(), func(*fleetstatus.Snapshot) bool { return true })
 	require.NotNil(t, snapshot)
 	require.Empty(t, snapshot.Group.Problem)
 }

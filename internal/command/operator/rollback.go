@@ -29,6 +29,7 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		}
 	}()
 	var rereads rollbackRereads
+	var contents []*record.Release
 	heldPositions := map[string]map[string]record.Position{} // by variant, once a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
 	edit := func(channel *channelEdit) error {
@@ -40,10 +41,7 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		if err != nil {
 			return err
 		}
-		var contents []*record.Release
-		if !isSameRelease(release, channel.Active) && !isSameRelease(release, channel.Staged) {
-			contents = o.listNeededContents(ctx, release)
-		}
+		contents = o.listContentsToCheck(ctx, channel.Channel, release, contents)
 		if !skipsRehash {
 			if err := rereads.checkVerified(channel, contents); err != nil {
 				return err
@@ -82,6 +80,18 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	}
 	o.warnOfUnmatchedServers(ctx, &rollout.Release)
 	return rollout, nil
+}
+
+// listContentsToCheck returns the contents of release for which a rollback in channel needs a holder. previous is its last result.
+func (o *Operator) listContentsToCheck(ctx context.Context, channel record.Channel, release *record.Release, previous []*record.Release) []*record.Release {
+	switch {
+	case isSameRelease(release, channel.Active), isSameRelease(release, channel.Staged):
+		return nil
+	case len(previous) > 0 && release.IncludesContent(previous[0]): // The list can take seconds, with which frequent conflicts would starve the rollback.
+		return previous
+	default:
+		return o.listNeededContents(ctx, release)
+	}
 }
 
 // findRelease returns the committed release called name.

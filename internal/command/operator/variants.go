@@ -49,7 +49,7 @@ func (p *publisher) runParts(ctx context.Context, run func(context.Context, *pub
 	}
 	p.connector.disconnect()
 	p.operator.reportListing(p.listing, p.request.Listing)
-	if err := p.createVariants(); err != nil {
+	if err := p.createVariants(ctx); err != nil {
 		return err
 	}
 	if err := p.checkCommonFiles(ctx); err != nil {
@@ -73,7 +73,7 @@ func addVariantName(name string, err error) error {
 }
 
 // createVariants sets variants, in the order of the record.
-func (p *publisher) createVariants() (err error) {
+func (p *publisher) createVariants(ctx context.Context) (err error) {
 	directories := p.request.VariantDirectories
 	names := slices.SortedFunc(maps.Keys(directories), record.CompareVariantNames)
 	if p.baseRelease.HasVariants() {
@@ -97,7 +97,7 @@ func (p *publisher) createVariants() (err error) {
 	if known := findRecent(p.start.GetChannel(p.operator.channel), p.request.Name); known != nil && !slices.Equal(known.ListVariantNames(), names) {
 		return newNameConflictError(p.request.Name)
 	}
-	return p.checkServerLabels()
+	return p.checkServerLabels(ctx)
 }
 
 func (p *publisher) listVariantNames() (names []string) {

@@ -13,12 +13,16 @@ import (
 )
 
 // checkServerLabels refuses variants of which a reachable server selects none, which is usually a typing error.
-func (p *publisher) checkServerLabels() error {
+func (p *publisher) checkServerLabels(ctx context.Context) error {
 	snapshot, err := p.getSnapshot()
 	if err != nil {
 		p.operator.progress.warnf("the labels of the servers are not checked: %v", err)
 		return nil
 	}
+	snapshot = replaceStaleSnapshot(ctx, snapshot, func(snapshot *fleetstatus.Snapshot) bool {
+		description, isAnyReachable := describeUnmatchedServers(snapshot, p.operator.channel, p.listVariantNames())
+		return description == "" || isAnyReachable
+	}, p.operator.trackers.GetSufficientSnapshot)
 	switch description, isAnyReachable := describeUnmatchedServers(snapshot, p.operator.channel, p.listVariantNames()); {
 	case isAnyReachable && !p.request.AllowsUnmatched && !p.operator.readChannel(p.start).isTargetName(p.request.Name):
 		return fmt.Errorf("%s. Correct --variant or the labels, cordon those servers, or leave them on their releases with --allow-unmatched", description)
@@ -61,11 +65,23 @@ func describeUnmatchedServers(snapshot *fleetstatus.Snapshot, channel string, va
 // listNeededContents is Snapshot.ListNeededContents, for a command that selects release.
 func (o *Operator) listNeededContents(ctx context.Context, release *record.Release) []*record.Release {
 	if release.HasVariants() {
-		if snapshot := o.fetchCurrentSnapshot(ctx); snapshot != nil {
+		isConclusive := func(snapshot *fleetstatus.Snapshot) bool {
+			return hearsEverySelectedVariant(snapshot, o.channel, release)
+		}
+		if snapshot := o.fetchCurrentSnapshot(ctx, isConclusive); snapshot != nil {
 			return snapshot.ListNeededContents(o.channel, release)
 		}
 	}
 	return record.ListContents(release)
+}
+
+// hearsEverySelectedVariant reports whether each variant of release that a server of channel selects has such a server that is reachable.
+func hearsEverySelectedVariant(snapshot *fleetstatus.Snapshot, channel string, release *record.Release) bool {
+	servers := snapshot.ListServers(channel)
+	return !slices.ContainsFunc(record.ListContents(release), func(content *record.Release) bool {
+		selectors := slices.DeleteFunc(slices.Clone(servers), func(server *fleetstatus.NodeStatus) bool { return !server.NeedsContent(content) })
+		return len(selectors) > 0 && !slices.ContainsFunc(selectors, func(server *fleetstatus.NodeStatus) bool { return server.IsReachable })
+	})
 }
 
 // checkVariantName is channelEdit.checkName for one variant. The commit checks a name that is no longer recent.
