@@ -17,6 +17,7 @@ type AgedSnapshot struct {
 
 // MergeSnapshots combines the latest snapshots of one or more trackers. A node
 // is listed if any tracker lists it, and is reachable if any tracker reaches it.
+// A tracker without a leader adds no absent node that one with a leader has removed.
 //
 // previous is the earlier result of the same watch, or has a nil Snapshot. It
 // keeps the result from losing what a restarted or emptied tracker has lost:
@@ -40,7 +41,13 @@ func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
 		merged.selectController(source.Controller)
 		merged.Uptime = max(merged.Uptime, source.Uptime)
 		merged.RackBytesPerSecond = cmp.Or(merged.RackBytesPerSecond, source.RackBytesPerSecond)
-		selection.addNodes(source.Nodes, source.Age)
+	}
+	for _, source := range current {
+		if source.HasLeader() || !merged.HasLeader() {
+			selection.addNodes(source.Nodes, source.Age)
+		} else { // A partitioned tracker misses the removal of a node.
+			selection.addNodes(source.omitAbsentNodes(merged.RemovedNames), source.Age)
+		}
 	}
 	if previous.Snapshot != nil {
 		merged.selectController(previous.Controller)
@@ -55,6 +62,15 @@ func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
 	}
 	merged.sortNodes()
 	return merged.WithState(merged.State)
+}
+
+// omitAbsentNodes returns Nodes without those of names that are absent.
+func (s *Snapshot) omitAbsentNodes(names []string) []NodeStatus {
+	sortedNames := slices.Sorted(slices.Values(names))
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool {
+		_, isNamed := slices.BinarySearch(sortedNames, node.Name)
+		return isNamed && s.IsAbsent(&node)
+	})
 }
 
 // selectController replaces Controller by state, if that is newer.
