@@ -32,6 +32,9 @@ type Plan struct {
 	Shortages []SpaceShortage
 	// IsShared is set if the release reaches the --sharing-threshold of a server.
 	IsShared bool
+
+	// originDemands has an entry for each other origin that would download the release, whether or not that fits.
+	originDemands []SpaceShortage
 }
 
 // SpaceShortage describes a node on which a release would not fit.
@@ -77,7 +80,9 @@ func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.mergePlans(plans), nil
+	merged := p.mergePlans(plans)
+	merged.Shortages = append(merged.Shortages, listOriginShortages(plans)...)
+	return merged, nil
 }
 
 // planPart follows prepareSource.
@@ -210,7 +215,7 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 	if freeBytes := max(p.inventory.AvailableBytes-reusedBytes, 0); plan.UploadBytes > freeBytes {
 		plan.Shortages = append(plan.Shortages, SpaceShortage{Name: p.connector.name, NeededBytes: plan.UploadBytes, FreeBytes: freeBytes})
 	}
-	plan.Shortages = append(plan.Shortages, p.listOtherOriginShortages(snapshot, originManifests)...)
+	plan.originDemands = p.listOtherOriginDemands(snapshot, originManifests)
 	active := p.start.GetChannel(p.operator.channel).Active
 	newFileBytes, unlinkableBytes := measureNewFiles(p.manifest, p.listServerManifests())
 	exclusiveBytes := p.measureReplacedReleases()
@@ -294,8 +299,8 @@ func (p *publisher) measureDiscardedBytes(server *fleetstatus.NodeStatus, exclus
 	return sizeBytes
 }
 
-// listOtherOriginShortages covers the origins that would download the release from the fleet.
-func (p *publisher) listOtherOriginShortages(snapshot *fleetstatus.Snapshot, known []*manifest.Manifest) (shortages []SpaceShortage) {
+// listOtherOriginDemands returns what the release, or the variant after the earlier ones, needs on each origin that would download it from the fleet.
+func (p *publisher) listOtherOriginDemands(snapshot *fleetstatus.Snapshot, known []*manifest.Manifest) (demands []SpaceShortage) {
 	for _, origin := range snapshot.DescribeFleet(p.operator.channel, time.Now()).Origins {
 		if origin.Name == p.connector.name || !origin.Source.HasReport || origin.Source.Report.HoldsRelease(p.release.ManifestDigest) {
 			continue
@@ -303,11 +308,24 @@ func (p *publisher) listOtherOriginShortages(snapshot *fleetstatus.Snapshot, kno
 		held := slices.DeleteFunc(slices.Clone(known), func(release *manifest.Manifest) bool {
 			return !origin.Source.Report.HoldsRelease(manifest.ComputeDigest(release.Marshal()))
 		})
-		if neededBytes := measureNewPieces(p.manifest, held); neededBytes > origin.FreeBytes {
-			shortages = append(shortages, SpaceShortage{Name: origin.Name, NeededBytes: neededBytes, FreeBytes: origin.FreeBytes})
+		neededBytes := measureNewPieces(p.manifest, append(held, p.listEarlierManifests()...))
+		demands = append(demands, SpaceShortage{Name: origin.Name, NeededBytes: neededBytes, FreeBytes: origin.FreeBytes})
+	}
+	return demands
+}
+
+// listOriginShortages returns the other origins on which the parts of one release do not fit together.
+func listOriginShortages(plans []*Plan) (shortages []SpaceShortage) {
+	for _, plan := range plans {
+		for _, demand := range plan.originDemands {
+			if index := slices.IndexFunc(shortages, func(total SpaceShortage) bool { return total.Name == demand.Name }); index >= 0 {
+				shortages[index].NeededBytes += demand.NeededBytes
+			} else {
+				shortages = append(shortages, demand)
+			}
 		}
 	}
-	return shortages
+	return slices.DeleteFunc(shortages, func(total SpaceShortage) bool { return total.NeededBytes <= total.FreeBytes })
 }
 
 // computeTransferTime returns zero if bytesPerSecond is zero, which means unlimited.
