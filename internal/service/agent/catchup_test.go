@@ -174,30 +174,37 @@ func TestServersOfANewFleetConfirmItsFirstRecordWithoutATracker(t *testing.T) {
 	}
 }
 
+// nameVotersAndLoseOrigin gives every node a record whose only witness is an origin that
+// is gone. It returns the servers, of which the first is a voter, and the second is none.
+func (n *testNetwork) nameVotersAndLoseOrigin() []topology.Member {
+	members, voters := n.nodes["r0:0"].peers.getFleet().ListMembers(), record.Voters{OriginNames: []string{"origin"}, WitnessNames: []string{"origin"}}
+	for index := range record.MaxVoterCount {
+		voters.ServerNames = append(voters.ServerNames, members[index*(len(members)/record.MaxVoterCount)].Name)
+	}
+	slices.Sort(voters.ServerNames)
+	signed, err := record.Sign(n.credentials.Operator, record.State{
+		FleetID: n.credentials.Operator.GetFleetID(), Position: record.Position{Generation: 1, Sequence: 1}, Action: record.ActionResume, Operator: "test", Voters: voters,
+	})
+	require.NoError(n.t, err)
+	origin := topology.Member{Name: "origin", Address: "r5:0", IsOrigin: true} // Another node answers there.
+	fleet := topology.NewFleet(append(slices.Clone(members), origin), nil)
+	for _, node := range n.nodes {
+		node.peers.setFleet(fleet)
+		_, err := node.ledger.Accept(signed.Envelope)
+		require.NoError(n.t, err)
+	}
+	return members
+}
+
 // restartAllButSurvivor returns how many servers of a large fleet without trackers and origins have yet to catch up after 20 s.
 func restartAllButSurvivor(t *testing.T, isSurvivorVoter bool) (waitingCount int) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		network, voters := newTestNetwork(t, 12, 20, fakeSession{}), record.Voters{OriginNames: []string{"origin"}, WitnessNames: []string{"origin"}}
-		members := network.nodes["r0:0"].peers.getFleet().ListMembers()
-		for index := range record.MaxVoterCount {
-			voters.ServerNames = append(voters.ServerNames, members[7*index].Name)
-		}
-		slices.Sort(voters.ServerNames)
-		survivor := network.nodes[members[1].Name]
-		if isSurvivorVoter {
-			survivor = network.nodes[members[0].Name]
-		}
-		signed, err := record.Sign(network.credentials.Operator, record.State{
-			FleetID: network.credentials.Operator.GetFleetID(), Position: record.Position{Generation: 1, Sequence: 1}, Action: record.ActionResume, Operator: "test", Voters: voters,
-		})
-		require.NoError(t, err)
-		origin := topology.Member{Name: "origin", Address: "r5:0", IsOrigin: true} // It is gone, and another node answers there.
-		fleet := topology.NewFleet(append(slices.Clone(members), origin), nil)
-		for _, node := range network.nodes {
-			node.peers.setFleet(fleet)
-			_, err := node.ledger.Accept(signed.Envelope)
-			require.NoError(t, err)
+		network := newTestNetwork(t, 12, 20, fakeSession{})
+		members := network.nameVotersAndLoseOrigin()
+		survivor := network.nodes[members[0].Name]
+		if !isSurvivorVoter {
+			survivor = network.nodes[members[1].Name]
 		}
 		close(survivor.caughtUp)
 		close(survivor.recordConfirmed)

@@ -24,6 +24,10 @@ const (
 	fastRoundInterval = time.Second
 	// A fleet of up to smallFleetSize nodes is asked at once. In a larger one, the answers are relayed.
 	smallFleetSize = 32
+	// A round asks one awaited voter, and one more after every voterIncrementRoundCount rounds, up to maxVotersPerRound.
+	// Without peers that collect answers too, the first answers would otherwise expire before the last arrive.
+	voterIncrementRoundCount = 3
+	maxVotersPerRound        = 8
 )
 
 // isolationDetector decides activationstate.Inputs.IsIsolated.
@@ -96,7 +100,7 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 	exchanges.Go(func() { d.collectRequestedAnswers(ctx) })
 	for d.wake.Wait(ctx) {
 		for roundCount := 0; d.isNeeded.Load() && ctx.Err() == nil; roundCount++ {
-			targets := d.selectTargets()
+			targets := d.selectTargets(roundCount)
 			if len(targets) == 0 {
 				roundCount = -1
 			}
@@ -118,8 +122,8 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 	}
 }
 
-// selectTargets returns the peers of one round. Some have answered already, and relay the answers of others.
-func (d *isolationDetector) selectTargets() []topology.Member {
+// selectTargets returns the peers of the round that follows roundCount others. Some have answered already, and relay the answers of others.
+func (d *isolationDetector) selectTargets(roundCount int) []topology.Member {
 	poll := d.buildPoll(answerRefreshAge)
 	if d.hasEnoughAnswers(poll) || !d.gossip.isCaughtUp() { // The catch-up collects answers itself.
 		return nil
@@ -128,7 +132,8 @@ func (d *isolationDetector) selectTargets() []topology.Member {
 	if len(rackPeers)+len(remotePeers) < smallFleetSize {
 		return append(rackPeers, remotePeers...)
 	}
-	voters := slices.Concat(samplePeers(d.gossip.listAwaitedPeers(poll), 1), samplePeers(d.gossip.findPeers(poll.ListCoverCandidates()), 1))
+	voterCount := min(1+roundCount/voterIncrementRoundCount, maxVotersPerRound)
+	voters := slices.Concat(samplePeers(d.gossip.listAwaitedPeers(poll), voterCount), samplePeers(d.gossip.findPeers(poll.ListCoverCandidates()), 1))
 	return slices.Concat(voters, samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, divideRandomly(sampleSize, len(rackPeers)+1)))
 }
 
@@ -137,7 +142,7 @@ func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	for d.gossip.answersRequested.Wait(ctx) {
-		if d.isNeeded.Load() && len(d.selectTargets()) > 0 {
+		if d.isNeeded.Load() && len(d.selectTargets(0)) > 0 {
 			continue // run asks them.
 		}
 		rackPeers, targets := d.gossip.peers.listPeers()
