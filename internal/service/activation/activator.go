@@ -1,8 +1,8 @@
 // Package activation performs the actions of an activationstate.Machine, and stores its state.
 //
 // The goroutine of Activator.Run owns the machine. It stores each change before it
-// starts the next action, and before other goroutines can read that change. Only the
-// result of a health check is readable before it is stored.
+// starts the next action, and before other goroutines can read that change. A write that
+// fails or hangs delays only a switch. The result of a health check is readable before it is stored.
 package activation
 
 import (
@@ -82,8 +82,11 @@ type Activator struct {
 	// Only Run's goroutine uses the remaining fields.
 	machine   activationstate.Machine
 	hookRunID string
-	stored    history
-	backup    *history // until the first record
+	disk      diskWriter
+	// After Open, only the writes of disk use stored. writeHistory is history.write, except in tests.
+	stored       history
+	writeHistory func(history, string) error
+	backup       *history // until the first record
 }
 
 // Open loads the activation history, and kills what an interrupted hook has left
@@ -91,6 +94,7 @@ type Activator struct {
 // up with the fleet before it activates.
 func Open(config Config) (*Activator, error) {
 	a := &Activator{config: config, historyPath: getHistoryPath(config.StateDirectory, config.Channel), wake: wakeup.NewSignal(), drainRequests: make(chan drainRequest), hookExits: make(chan chan<- struct{})}
+	a.disk.onLateEnd, a.writeHistory = a.Wake, history.write
 	var err error
 	if a.stored, err = readHistory(a.historyPath, config.LinkedID); errors.Is(err, errDamagedHistory) {
 		config.Logger.Warn("activation history discarded", "error", err)
@@ -151,6 +155,7 @@ func (a *Activator) Wake() { a.wake.Notify() }
 
 // Run performs the machine's actions and health checks until ctx ends. It then awaits them, and stores the clean exit.
 func (a *Activator) Run(ctx context.Context) {
+	a.disk.timeout = cmp.Or(a.disk.timeout, hungWriteTimeout)
 	var action worker[activationstate.Result]
 	var healthChecks worker[struct{}]
 	for hasHookEnded := false; ctx.Err() == nil; {
@@ -161,8 +166,8 @@ func (a *Activator) Run(ctx context.Context) {
 		} else if healthChecks.results == nil {
 			healthChecks.start(ctx, a.prepareHealthChecks())
 		}
-		if hasHookEnded {
-			a.config.OnHookEnd()
+		if hasHookEnded && !errors.Is(*a.saveError.Load(), errHungWrite) {
+			_ = a.disk.runWrite(func() error { a.config.OnHookEnd(); return nil }) // The next commit reports a hang.
 			hasHookEnded = false
 		}
 		if next.Kind == activationstate.ActionCancel {
@@ -189,7 +194,7 @@ func (a *Activator) Run(ctx context.Context) {
 			if a.machine.FinishAction(result); a.watchdog.stop() {
 				a.machine.AbortAttempt(hungSwitchCause)
 			}
-			hasHookEnded, a.hookRunID = a.hookRunID != "", ""
+			hasHookEnded, a.hookRunID = hasHookEnded || a.hookRunID != "", ""
 		case <-a.wake:
 		case <-ctx.Done():
 		}
@@ -201,7 +206,7 @@ func (a *Activator) Run(ctx context.Context) {
 	}
 	a.watchdog.stop()
 	a.machine.Stop()
-	a.hookRunID = ""
+	a.hookRunID, a.disk.timeout = "", 0
 	a.commitChanges()
 }
 
@@ -228,17 +233,20 @@ func (a *Activator) decide() activationstate.Action {
 
 // commitChanges stores the machine's state, and then publishes the machine. The next call repeats a failed write.
 func (a *Activator) commitChanges() {
-	var err error
 	next := history{
 		State: a.machine.State, HookRunID: a.hookRunID, BlockedHookID: *a.blockedHookID.Load(), GapPosition: a.gapPosition,
 		IsUndrainKnown: a.machine.HookState == fleetstatus.HookFailed,
 	}
-	if !reflect.DeepEqual(next, a.stored) {
-		if err = next.write(a.historyPath); err == nil {
-			a.stored = next
-		} else if *a.saveError.Load() == nil {
-			a.config.Logger.Warn("activation history not saved; a hook runs again after a restart", "error", err)
+	err := a.disk.runWrite(func() (err error) {
+		if !reflect.DeepEqual(next, a.stored) {
+			if err = a.writeHistory(next, a.historyPath); err == nil {
+				a.stored = next
+			}
 		}
+		return err
+	})
+	if err != nil && *a.saveError.Load() == nil {
+		a.config.Logger.Warn("activation history not saved; a hook runs again after a restart", "error", err)
 	}
 	if a.saveError.Store(&err); a.published.replaceMachine(a.machine) {
 		a.config.OnChange()

@@ -6,12 +6,16 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
 )
 
 func TestHealthIsReportedWhileTheDiskBlocksTheActivator(t *testing.T) {
@@ -48,4 +52,70 @@ func TestHealthIsReportedWhileTheDiskBlocksTheActivator(t *testing.T) {
 	stored, err := readHistory(server.getHistoryPath(), server.linkedID)
 	require.NoError(t, err)
 	require.NotEqual(t, activationstate.Failure{}, stored.State.Fault)
+}
+
+func TestHungWriteAfterAHookFreesTheSlot(t *testing.T) {
+	for _, isHistoryHung := range []bool{true, false} {
+		server := newTestServer(t, "true")
+		if server.publishRelease("v1"); !isHistoryHung {
+			server.activateRelease("v1")
+			server.hook.PreActivationCommand = "true" // OnHookEnd then precedes the second hook.
+		}
+		activator := server.openActivator()
+		activator.disk.timeout = time.Second
+		hangCtx, endHang := context.WithTimeout(t.Context(), time.Minute)
+		if isHistoryHung {
+			activator.writeHistory = func(next history, path string) error {
+				if next.State.HookState == fleetstatus.HookSucceeded {
+					<-hangCtx.Done()
+				}
+				return next.write(path)
+			}
+		} else {
+			activator.machine.RequestReload()
+			activator.commitChanges()
+			activator.config.OnHookEnd = func() { <-hangCtx.Done() }
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { activator.Run(ctx) })
+		for activator.GetMachine().HookState != fleetstatus.HookSucceeded && hangCtx.Err() == nil {
+			server.changed.Wait(hangCtx)
+		}
+		report, hangError := activator.GetMachine().Evaluate(server.inputs).GetReport(), hangCtx.Err()
+		endHang()
+		cancel()
+		running.Wait()
+		require.NoError(t, hangError)
+		require.Zero(t, report.AwaitedPosition)
+		require.Equal(t, fleetstatus.HookSucceeded, server.openActivator().GetMachine().HookState)
+	}
+}
+
+func TestSwitchWaitsForAHungWriteOnlyUntilItsTimeout(t *testing.T) {
+	for hangDuration, expectsSwitch := range map[time.Duration]bool{hungWriteTimeout + 10*time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			server, startedAt := newTestServer(t, ""), time.Now()
+			server.publishRelease("v1")
+			channel := server.inputs.Fleet.Channels[record.DefaultChannel]
+			channel.Plan = &record.Plan{ReleasePosition: channel.Active.Position} // The switch needs a grant.
+			server.inputs.Fleet.Channels[record.DefaultChannel] = channel
+			activator := server.openActivator()
+			activator.writeHistory = func(next history, path string) error {
+				time.Sleep(time.Until(startedAt.Add(hangDuration)))
+				return next.write(path)
+			}
+			server.beforeSwitch = func() { assert.GreaterOrEqual(t, time.Since(startedAt), hangDuration) }
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { activator.Run(ctx) })
+			time.Sleep(hungWriteTimeout + grantedSwitchTimeout + 2*switchRetryDelay)
+			machine := activator.GetMachine()
+			assert.Equal(t, expectsSwitch, machine.Current.Name == "v1")
+			assert.Equal(t, !expectsSwitch, machine.Failure.Cause == errHungWrite.Error())
+			cancel()
+			running.Wait()
+			require.Equal(t, machine.Failure, server.openActivator().GetMachine().Failure)
+		})
+	}
 }
