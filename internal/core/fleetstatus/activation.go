@@ -138,7 +138,7 @@ func (c *controlledRelease) describeListedFailure(node *Node, entry rollout.Entr
 // IsUnhealthy reports whether the node is reachable, and its health check fails.
 func (n *Node) IsUnhealthy() bool { return n.Health == rollout.HealthUnhealthy && n.Source.IsReachable }
 
-// describeOtherWait returns why the controller withholds the release that node is to run instead of this one, or "".
+// describeOtherWait returns why node cannot activate the release that it is to run instead of this one, or "".
 // It sets node.IsHalted, node.IsInLaterStep or node.State accordingly.
 func (c *controlledRelease) describeOtherWait(node *Node) string {
 	release := c.channel.SelectRelease(node.Source.Member)
@@ -146,8 +146,13 @@ func (c *controlledRelease) describeOtherWait(node *Node) string {
 		return ""
 	}
 	state := c.snapshot.Controller.Channels[c.channelName].FindRollout(release.Position)
+	isPending := node.local.ActivePosition.Compare(release.Position) < 0
+	if isPending && node.Source.ResolveVariant(release).IsUnresolved() {
+		node.State = StateFailed
+		return c.describeSelectedRelease(node.Source).Delay
+	}
 	// A download has its own reasons.
-	mayWait := node.State != StateDownloading && (node.local.ActivePosition.Compare(release.Position) < 0 || node.local.AwaitedPosition == release.Position)
+	mayWait := node.State != StateDownloading && (isPending || node.local.AwaitedPosition == release.Position)
 	if !mayWait && state.GetHalt(node.Source.Location) == rollout.HaltNone && state.GetEntry(node.Name).Cause == "" {
 		return ""
 	}

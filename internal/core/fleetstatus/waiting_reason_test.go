@@ -79,3 +79,12 @@ func TestRepeatedHookNamesTheServersThatHaveTheSlots(t *testing.T) {
 	snapshot.Group.Problem = "no leader"
 	require.Contains(t, describeFirstServer(snapshot).Reason, "waiting for a majority of the trackers")
 }
+
+func TestStagedReleaseHidesNoUnmatchedServer(t *testing.T) {
+	active := new(v2.WithVariants([]record.Release{{Variant: "gpu=a100", ManifestDigest: v2.ManifestDigest}}))
+	for _, option := range []fixture.Option{fixture.WithSealed(v3), fixture.WithDownload(v3, 1, 1)} {
+		server := describeFirstServer(fixture.NewSnapshot(record.Channel{Active: active, Staged: v3}, fixture.NewServer("b", runsV1, option)))
+		require.Equal(t, fleetstatus.StateFailed, server.State)
+		require.Contains(t, server.Reason, "correct its --label")
+	}
+}
