@@ -2,7 +2,7 @@
 
 **Found by.** A model, as an independent tester, with real processes.
 
-**How it showed.** `rollback v1` and then v3 failed on a server, which reverted to v2 each time. After `retry-hook`, v3 failed again, and the server loaded v1 and stayed drained.
+**How it showed.** `rollback v1` and then v3 failed on a server, which reverted to v2 each time. After `retry-hook`, v3 failed again, and the server loaded v1 and stayed drained. Another tester showed the same after `clear-halt`, at the first failure of v3.
 
 **Cause.** The server did not store that it had kept a withdrawn release. Each selection of a fallback inferred that from the last failure, the previous fallback and the controller's blocks. A retry erases the first and the last.
 

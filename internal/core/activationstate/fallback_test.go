@@ -122,3 +122,14 @@ func TestRandomCommandsLeaveAServerOnItsLastGoodRelease(t *testing.T) {
 		}
 	})
 }
+
+func TestRevertReportsAMissingHolderOnlyForAReleaseThatTheServerLacks(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	heldDigest := s.Current.ManifestDigest
+	s.publishRelease("v2")
+	s.runActionsUntil("load v2")
+	s.FinishAction(Result{FailureCause: "exit status 1"})
+	require.Contains(t, s.getReport().Reason, "which a reachable node must hold")
+	s.inputs.HeldDigests = append(s.inputs.HeldDigests, heldDigest)
+	require.Equal(t, `activation hook failed for release "v2": exit status 1; it reverts to its own copy of release "v1"`, s.getReport().Reason)
+}

@@ -90,6 +90,8 @@ func (v *View) explainFailure() string {
 	subject := cmp.Or(map[ActionKind]string{ActionDrain: "pre-activation hook", ActionSwitch: "switch"}[v.Failure.Action], "activation hook")
 	text := fmt.Sprintf("%s failed for release %q: %s", subject, v.Failure.ReleaseName, v.Failure.Cause)
 	switch {
+	case v.NeedsRevert() && slices.Contains(v.inputs.HeldDigests, v.Fallback.ManifestDigest):
+		text += fmt.Sprintf("; it reverts to its own copy of release %q", v.Fallback.Name)
 	case v.NeedsRevert():
 		text += fmt.Sprintf("; the revert waits for release %q, which a reachable node must hold", v.Fallback.Name)
 	case v.config.RevertsOnFailure && v.IsRestored && v.Fallback == Release{} && v.Failure.Action == ActionNone &&
