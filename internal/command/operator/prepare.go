@@ -188,7 +188,7 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 	p.transfer.Publication, p.transfer.MaxBitsPerSecond = p.start.Position, p.request.MaxUploadBitsPerSecond
 	p.transfer.AllowsEviction = p.request.AllowsEviction
 	if baseRelease != nil {
-		p.transfer.BaseDigest = baseRelease.ManifestDigest
+		p.transfer.BaseDigest, p.transfer.LaterBaseDigests = baseRelease.ManifestDigest, p.listLaterBaseDigests()
 	}
 	p.transfer.SkipsRehash, p.transfer.ReplicatedDigests = p.request.SkipsRehash, p.selectReplicated(history)
 	return nil

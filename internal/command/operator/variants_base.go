@@ -42,6 +42,17 @@ func (p *publisher) checkCommonFiles(ctx context.Context) (err error) {
 	return p.checkStrippedSource(bases)
 }
 
+// listLaterBaseDigests returns the manifest digest of the base of each variant that runs after p, which must have a base.
+func (p *publisher) listLaterBaseDigests() (digests []manifest.Digest) {
+	if p.parent == nil {
+		return nil
+	}
+	for _, later := range p.parent.variants[len(p.listEarlierVariants())+1:] {
+		digests = append(digests, later.baseRelease.ManifestDigest)
+	}
+	return digests
+}
+
 // indexBaseFiles returns the files that the base release has for p's variant after --delete.
 func (p *publisher) indexBaseFiles(ctx context.Context) (_ baseFileIndex, err error) {
 	base, digests := &chunking.Base{DeletedPaths: p.request.DeletedPaths}, baseFileIndex{}

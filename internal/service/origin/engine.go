@@ -83,7 +83,7 @@ func (e *pieceEngine) updatePolicy(update func()) {
 	}
 	var entries []retention.Entry
 	for _, listed := range e.uploads {
-		entries = append(entries, listed.listPolicyEntries()...)
+		entries = append(entries, listed.listPolicyEntries(e.uploads)...)
 	}
 	e.Store.SetPolicy(retention.Policy{Entries: append(entries, e.policy.Entries...), CacheDeadline: e.policy.CacheDeadline})
 }

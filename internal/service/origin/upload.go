@@ -141,11 +141,20 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 }
 
 // listPolicyEntries pins the base until the view refers to all that it takes from it: the publisher cannot send those pieces.
-func (u *draftUpload) listPolicyEntries() []retention.Entry {
+// It likewise pins the base of each later variant, until one of uploads has taken from that.
+func (u *draftUpload) listPolicyEntries(uploads []*draftUpload) []retention.Entry {
 	completed := u.completed.Load()
 	entries := []retention.Entry{{ID: u.Draft.GetDigest(), ManifestDigest: completed.digest, Class: retention.ClassUpload}}
 	if completed.release == nil && u.BaseDigest != (manifest.Digest{}) {
 		entries = append(entries, retention.Entry{ID: u.BaseDigest, ManifestDigest: u.BaseDigest, Class: retention.ClassPinned})
+	}
+	for _, digest := range u.LaterBaseDigests {
+		isTakenBy := func(later *draftUpload) bool {
+			return later.Publication == u.Publication && later.BaseDigest == digest && later.completed.Load().release != nil && !slices.Contains(later.LaterBaseDigests, digest)
+		}
+		if !slices.ContainsFunc(uploads, isTakenBy) {
+			entries = append(entries, retention.Entry{ID: digest, ManifestDigest: digest, Class: retention.ClassPinned})
+		}
 	}
 	return entries
 }

@@ -59,6 +59,8 @@ type OpenRequest struct {
 	Publication record.Position
 	// BaseDigest is the manifest digest of the release that supplies the files which the source lacks, or zero.
 	BaseDigest manifest.Digest
+	// LaterBaseDigests have the BaseDigest of each variant that the publication uploads after this one.
+	LaterBaseDigests []manifest.Digest
 	// SkipsRehash is record.Release.SkipsRehash.
 	SkipsRehash bool
 	// Consent covers the retained releases that the upload may evict.

@@ -233,12 +233,11 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 		EncodedDraft: encoded, Publication: record.DecodePosition(request.GetPublication()),
 		SkipsRehash: request.GetSkipsRehash(), Consent: s.buildConsent(request.GetAllowsEviction()), Ended: ctx.Done(),
 	}
-	for _, encodedDigest := range request.GetReplicatedDigests()[:min(len(request.GetReplicatedDigests()), MaxReplicatedCount)] {
-		digest, err := decodeDigest(encodedDigest)
-		if err != nil {
-			return err
-		}
-		opened.ReplicatedDigests = append(opened.ReplicatedDigests, digest)
+	if opened.ReplicatedDigests, err = decodeFirstDigests(request.GetReplicatedDigests(), MaxReplicatedCount); err != nil {
+		return err
+	}
+	if opened.LaterBaseDigests, err = decodeFirstDigests(request.GetLaterBaseDigests(), record.MaxVariantCount); err != nil {
+		return err
 	}
 	if len(request.GetBaseDigest()) > 0 {
 		if opened.BaseDigest, err = decodeDigest(request.GetBaseDigest()); err != nil {
@@ -249,6 +248,18 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 		return err
 	}
 	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id, AcceptsDetachedPieces: true, DeltaRevision: deltacoder.EncodingRevision})
+}
+
+// decodeFirstDigests disregards the entries of encoded beyond maxCount.
+func decodeFirstDigests(encoded [][]byte, maxCount int) (digests []manifest.Digest, err error) {
+	for _, encodedDigest := range encoded[:min(len(encoded), maxCount)] {
+		digest, err := decodeDigest(encodedDigest)
+		if err != nil {
+			return nil, err
+		}
+		digests = append(digests, digest)
+	}
+	return digests, nil
 }
 
 func (s *session) addHashes(segments [][]byte) error {

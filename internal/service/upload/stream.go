@@ -25,9 +25,10 @@ type Transfer struct {
 	Reader       *chunking.Reader
 	Draft        *manifest.Draft
 	EncodedDraft []byte
-	// The next five fields are those of the OpenRequest.
+	// The next six fields are those of the OpenRequest.
 	Publication       record.Position
 	BaseDigest        manifest.Digest
+	LaterBaseDigests  []manifest.Digest
 	SkipsRehash       bool
 	AllowsEviction    bool
 	ReplicatedDigests []manifest.Digest
@@ -230,6 +231,9 @@ func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOffer
 	request := &uploadpb.Open{
 		DraftSize: uint32(len(transfer.EncodedDraft)), Publication: record.EncodePosition(transfer.Publication),
 		BaseDigest: transfer.BaseDigest[:], SkipsRehash: transfer.SkipsRehash, AllowsEviction: transfer.AllowsEviction,
+	}
+	for _, digest := range transfer.LaterBaseDigests {
+		request.LaterBaseDigests = append(request.LaterBaseDigests, digest[:])
 	}
 	for _, digest := range transfer.ReplicatedDigests {
 		request.ReplicatedDigests = append(request.ReplicatedDigests, digest[:])

@@ -539,8 +539,10 @@ type Open struct {
 	ReplicatedDigests [][]byte `protobuf:"bytes,5,rep,name=replicated_digests,json=replicatedDigests,proto3" json:"replicated_digests,omitempty"`
 	// The upload may evict retained releases: for a publisher, only those of its channel.
 	AllowsEviction bool `protobuf:"varint,6,opt,name=allows_eviction,json=allowsEviction,proto3" json:"allows_eviction,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The base_digest of each variant that the publication uploads after this one.
+	LaterBaseDigests [][]byte `protobuf:"bytes,7,rep,name=later_base_digests,json=laterBaseDigests,proto3" json:"later_base_digests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
@@ -613,6 +615,13 @@ func (x *Open) GetAllowsEviction() bool {
 		return x.AllowsEviction
 	}
 	return false
+}
+
+func (x *Open) GetLaterBaseDigests() [][]byte {
+	if x != nil {
+		return x.LaterBaseDigests
+	}
+	return nil
 }
 
 // AddHashes supplies the draft's next hash segments.
@@ -1269,7 +1278,7 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x02 \x01(\rR\tfileIndex\x123\n" +
-	"\x15fingerprint_algorithm\x18\x03 \x01(\rR\x14fingerprintAlgorithm\"\x82\x02\n" +
+	"\x15fingerprint_algorithm\x18\x03 \x01(\rR\x14fingerprintAlgorithm\"\xb0\x02\n" +
 	"\x04Open\x12\x1d\n" +
 	"\n" +
 	"draft_size\x18\x01 \x01(\rR\tdraftSize\x12?\n" +
@@ -1278,7 +1287,8 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"baseDigest\x12!\n" +
 	"\fskips_rehash\x18\x04 \x01(\bR\vskipsRehash\x12-\n" +
 	"\x12replicated_digests\x18\x05 \x03(\fR\x11replicatedDigests\x12'\n" +
-	"\x0fallows_eviction\x18\x06 \x01(\bR\x0eallowsEviction\"'\n" +
+	"\x0fallows_eviction\x18\x06 \x01(\bR\x0eallowsEviction\x12,\n" +
+	"\x12later_base_digests\x18\a \x03(\fR\x10laterBaseDigests\"'\n" +
 	"\tAddHashes\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"R\n" +
 	"\fSetDeltaBase\x12'\n" +
