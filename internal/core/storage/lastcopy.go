@@ -57,12 +57,9 @@ func (r *Release) setSuspendedReservation(reserved retention.Space) {
 }
 
 // computeHeadroom returns the space that must remain obtainable after a request of the release id: the policy's
-// headroom, and the suspended reservations of at least its priority. An upload ignores those, since it can be evicted.
+// headroom, and the suspended reservations of at least its priority. Those also bind an upload, whose commit pins it without a request.
 func (s *Store) computeHeadroom(id manifest.Digest) retention.Space {
 	headroom, priority := s.getPolicy().GetHeadroom(id), s.getPriority(id)
-	if priority.Class == retention.ClassUpload {
-		return headroom
-	}
 	for _, r := range s.listRegisteredReleases() {
 		r.mutex.Lock()
 		suspended := r.suspendedReservation

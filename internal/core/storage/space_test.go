@@ -50,16 +50,19 @@ func TestRequesterKeepsItsSpaceDuringAnEvictionCheck(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	disk := newSmallDisk(t, 2.5)
-	next, later := newFixture(content{"a.bin": generateBytes(8, modelSize*13/10)}), newFixture(content{"a.bin": generateBytes(9, modelSize*3/10)})
-	disk.setEntries(retention.Entry{ID: next.digest, Class: retention.ClassPinned}, retention.Entry{ID: later.digest, Class: retention.ClassPinned})
-	disk.SetEvictionCheck(func(ctx context.Context, _ manifest.Digest) (func(), error) {
-		_, err := disk.OpenRelease(ctx, later.digest, later.manifest, func() {})
-		require.ErrorIs(t, err, ErrDiskFull)
-		return func() {}, nil
-	})
-	installRelease(t, disk.Store, next)
-	require.NoDirExists(t, disk.evictable.directory)
+	for _, entry := range []retention.Entry{{Class: retention.ClassPinned}, {Class: retention.ClassUpload, IsProvisional: true}} {
+		disk := newSmallDisk(t, 2.5)
+		next, later := newFixture(content{"a.bin": generateBytes(8, modelSize*13/10)}), newFixture(content{"a.bin": generateBytes(9, modelSize*3/10)})
+		entry.ID = later.digest
+		disk.setEntries(retention.Entry{ID: next.digest, Class: retention.ClassPinned}, entry)
+		disk.SetEvictionCheck(func(ctx context.Context, _ manifest.Digest) (func(), error) {
+			_, err := disk.OpenRelease(ctx, later.digest, later.manifest, func() {})
+			require.ErrorIs(t, err, ErrDiskFull)
+			return func() {}, nil
+		})
+		installRelease(t, disk.Store, next)
+		require.NoDirExists(t, disk.evictable.directory)
+	}
 }
 
 func TestOpenUploadYieldsItsSpaceBeforeARollbackRelease(t *testing.T) {
