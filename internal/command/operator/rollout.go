@@ -32,8 +32,9 @@ type Rollout struct {
 	awaitsCanaries bool
 	// excusesUnmatched is set if a server whose labels select no variant of Release counts as unavailable.
 	excusesUnmatched bool
-	// failedName is set if Release is the rollback of the plan of that release.
-	failedName string
+	// failedName is set if Release is the rollback of the plan of that release. failedSelection is that release's SelectedPosition.
+	failedName      string
+	failedSelection record.Position
 }
 
 // newRollout requires that the release called name is active or staged in channel.
@@ -110,6 +111,9 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 	release := r.findRelease(channel)
 	if failed := fleetstatus.FindRolledBackRelease(channel, channel.Active); release == nil && isSameRelease(failed, &r.Release) && !r.IsStaged {
 		return nil, &planRollbackError{rollout: r, snapshot: snapshot}
+	}
+	if release == nil && isNamed(channel.Active, r.failedName) && channel.Active.SelectedPosition == r.failedSelection {
+		return nil, errors.New("the trackers that answer no longer know that rollback, as after a recovery; check status, and run rollback if it is still needed")
 	}
 	if release == nil {
 		successor := snapshot.DescribeChannel(r.Channel).Target

@@ -85,7 +85,7 @@ func waitForPlan(ctx context.Context, trackers snapshotWatcher, rollout *Rollout
 	result.RollbackRelease = snapshot.State.GetChannel(rollout.Channel).Active.Name
 	printer.printLinef("The plan has failed, and the trackers have started its rollback to release %s.", result.RollbackRelease)
 	wait = &rolloutWait{rollout: newRollout(snapshot.State, rollout.Channel, result.RollbackRelease, nil), limit: UnavailableLimit{percent: 100}, printer: printer}
-	wait.rollout.excusesUnmatched, wait.rollout.failedName = true, rollout.Release.Name
+	wait.rollout.excusesUnmatched, wait.rollout.failedName, wait.rollout.failedSelection = true, rollout.Release.Name, rollout.Release.SelectedPosition
 	rollbackResult, err := wait.run(ctx, trackers)
 	if result.IsRolledBack = err == nil; errors.Is(err, ErrSuperseded) { // Another rollback would withdraw the later release.
 		return result, fmt.Errorf("%s; the rollback has started, but the %w", failure.Error(), err)

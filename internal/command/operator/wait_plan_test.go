@@ -84,3 +84,16 @@ func TestRollbackOfAPlanEndsBesideACanaryOfALaterRelease(t *testing.T) {
 	require.ErrorContains(t, err, "on 1 of 2 servers, but not on a")
 	require.True(t, result.IsRolledBack)
 }
+
+func TestRollbackOfAPlanIsNotSupersededByThatPlan(t *testing.T) {
+	channel, server := newPlannedChannel(earlier), fixture.NewServer("a", runsAwaited)
+	rollingBack := fixture.NewSnapshot(channel.ApplyPlanRollback(), server)
+	_, err := runPlanWait(t, channel, rollingBack, fixture.NewSnapshot(channel, server))
+	require.ErrorIs(t, err, ErrActivationFailed)
+	require.NotErrorIs(t, err, ErrSuperseded)
+
+	reselected := *awaited
+	reselected.SelectedPosition = fixture.NewestPosition
+	_, err = runPlanWait(t, channel, rollingBack, fixture.NewSnapshot(record.Channel{Active: &reselected}, server))
+	require.ErrorIs(t, err, ErrSuperseded)
+}
