@@ -105,6 +105,9 @@ type publisher struct {
 	// getBaseFingerprint waits for fingerprintBaseFiles.
 	getBaseFingerprint func() (_ baseFingerprint, isKnown bool)
 
+	// Set by createVariants.
+	variantsVersionHash uint64
+
 	// Set by addSourceHashes.
 	sampleOnce sync.Once
 	sampleHash uint64

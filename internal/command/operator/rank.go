@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -33,7 +34,8 @@ func compareFiles(upload *record.Release, release record.Release) (isEqual, isDi
 	case upload == nil:
 		return false, false
 	case upload.IsUnresolved(), release.IsUnresolved():
-		return false, hasDifferentVariants(upload, &release)
+		isDifferent = hasDifferentVariants(upload, &release)
+		return !isDifferent && upload.VersionHash != 0 && upload.VersionHash == release.VersionHash, isDifferent
 	case upload.SizeBytes != release.SizeBytes, upload.SampleHash != 0 && release.SampleHash != 0 && upload.SampleHash != release.SampleHash:
 		return false, true
 	case upload.Fingerprint != 0 && release.Fingerprint != 0 && upload.FingerprintAlgorithm == release.FingerprintAlgorithm:
@@ -104,6 +106,19 @@ func (p *publisher) addSourceHashes(ctx context.Context, release record.Release)
 		release.SampleHash = p.sampleHash
 	}
 	return release
+}
+
+// hashVariantVersions returns the VersionHash of the whole release. It covers the variants that are yet to be read, since an attempt may end before those.
+func (p *publisher) hashVariantVersions() uint64 {
+	versions := fmt.Appendf(nil, "deleted %q\n", p.request.DeletedPaths)
+	if p.baseRelease != nil {
+		versions = fmt.Appendf(versions, "base %s\n", p.baseRelease.ManifestDigest)
+	}
+	for _, variant := range p.variants {
+		versions = fmt.Appendf(versions, "variant %q %d\n", variant.variantName, variant.listing.HashVersions())
+	}
+	digest := manifest.ComputeDigest(versions)
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // supersedePublications ends the publications below rank, and marks their names, so that they stay superseded

@@ -97,6 +97,7 @@ func (p *publisher) createVariants(ctx context.Context) (err error) {
 	if known := findRecent(p.start.GetChannel(p.operator.channel), p.request.Name); known != nil && !slices.Equal(known.ListVariantNames(), names) {
 		return newNameConflictError(p.request.Name)
 	}
+	p.variantsVersionHash = p.hashVariantVersions()
 	return p.checkServerLabels(ctx)
 }
 
@@ -145,7 +146,9 @@ func (p *publisher) describeUpload(ctx context.Context, content record.Release) 
 	for _, earlier := range p.listEarlierVariants() {
 		contents = append(contents, earlier.release)
 	}
-	return content.WithVariants(append(contents, content))
+	whole := content.WithVariants(append(contents, content))
+	whole.VersionHash = p.parent.variantsVersionHash
+	return whole
 }
 
 // confirmVariants returns nil once all variants are durable at the same time. An origin may have restarted, or evicted one for a later one.

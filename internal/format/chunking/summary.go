@@ -18,7 +18,19 @@ const (
 // HashFileVersions hashes the metadata that changes when a listed file is written or replaced.
 // Two sources with equal results list the same, unmodified files.
 func (s *Source) HashFileVersions() uint64 {
-	return s.hashPaths() + sumTerms(s.listing.files, func(file sourceFile) uint64 {
+	return s.hashPaths() + s.listing.sumFileVersions()
+}
+
+// HashVersions is Source.HashFileVersions for a listing that is yet to be opened. It does not cover a base release.
+func (l *Listing) HashVersions() uint64 {
+	return l.sumFileVersions() + hashTerm(fmt.Appendf(nil, "directories %q", slices.Sorted(slices.Values(l.emptyDirectories)))) +
+		sumTerms(l.files, func(file sourceFile) uint64 {
+			return hashTerm(fmt.Appendf(nil, "file %d %t %s", file.version.size, file.version.isExecutable, file.path))
+		})
+}
+
+func (l *Listing) sumFileVersions() uint64 {
+	return sumTerms(l.files, func(file sourceFile) uint64 {
 		term := fmt.Appendf(nil, "version %q %d %d %s", file.version.tag, file.inode.number, file.inode.changeTimeNanoseconds, file.path)
 		if file.digest != nil { // A hub, a registry or a web server gives no other version.
 			term = fmt.Appendf(term, "\x00%x", file.digest.Sum)
