@@ -37,6 +37,8 @@ type isolationDetector struct {
 	hasSilentMajority func() bool
 	// lostAt is when the agent last had the controller, or nil while it has it.
 	lostAt atomic.Pointer[time.Time]
+	// verifiedAt is the latest argument of checkSwitch, or nil.
+	verifiedAt atomic.Pointer[time.Time]
 	// isNeeded is set while a switch depends on the result.
 	isNeeded atomic.Bool
 	wake     wakeup.Signal
@@ -59,12 +61,25 @@ func (d *isolationDetector) checkIsolation(hasController, hasPendingSwitch bool)
 	if wasNeeded := d.isNeeded.Swap(isNeeded); isNeeded && !wasNeeded {
 		d.wake.Notify()
 	}
-	return isNeeded && !d.hasEnoughAnswers(d.buildPoll(maxAnswerAge))
+	return isNeeded && !d.hasEnoughAnswers(d.buildPoll(maxAnswerAge, nil))
 }
 
-// buildPoll counts only the answers within maxAge and since lostAt.
-func (d *isolationDetector) buildPoll(maxAge time.Duration) witness.Poll {
+// checkSwitch reports whether the answers permit the switch to a release that has been verified since verifiedAt. It requests those that are missing.
+func (d *isolationDetector) checkSwitch(verifiedAt time.Time) (isConfirmed bool) {
+	for latest := d.verifiedAt.Load(); latest == nil || latest.Before(verifiedAt); latest = d.verifiedAt.Load() {
+		d.verifiedAt.CompareAndSwap(latest, &verifiedAt)
+		d.wake.Notify()
+	}
+	return d.hasEnoughAnswers(d.buildPoll(maxAnswerAge, &verifiedAt))
+}
+
+// buildPoll counts only the answers within maxAge and since lostAt. While the trackers
+// may be committing records, they must also follow verifiedAt, unless that is nil.
+func (d *isolationDetector) buildPoll(maxAge time.Duration, verifiedAt *time.Time) witness.Poll {
 	g, since := d.gossip, time.Now().Add(-maxAge)
+	if verifiedAt != nil && verifiedAt.After(since) && d.hasSilentMajority() {
+		since = *verifiedAt
+	}
 	if lostAt := d.lostAt.Load(); lostAt != nil && lostAt.After(since) {
 		since = *lostAt
 	}
@@ -116,7 +131,9 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 			if roundCount >= fastRoundCount {
 				interval = gossipInterval
 			}
-			wakeup.Sleep(ctx, addJitter(interval))
+			sleepContext, cancel := context.WithTimeout(ctx, addJitter(interval))
+			d.wake.Wait(sleepContext)
+			cancel()
 			onChange()
 		}
 	}
@@ -124,7 +141,7 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 
 // selectTargets returns the peers of the round that follows roundCount others. Some have answered already, and relay the answers of others.
 func (d *isolationDetector) selectTargets(roundCount int) []topology.Member {
-	poll := d.buildPoll(answerRefreshAge)
+	poll := d.buildPoll(answerRefreshAge, d.verifiedAt.Load())
 	if d.hasEnoughAnswers(poll) || !d.gossip.isCaughtUp() { // The catch-up collects answers itself.
 		return nil
 	}

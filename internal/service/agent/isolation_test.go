@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -198,16 +199,33 @@ func TestOnlyARecentAnswerShowsThatAVoterIsContinuous(t *testing.T) {
 }
 
 func TestServerWithoutTheLeaderNoticesASecondPartition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 3, 1, fakeSession{})
-		for name := range network.nodes {
-			network.giveRecord(name, 1)
-		}
-		detector := newIsolationDetector(network.nodes["r0:0"], func() bool { return true })
-		require.True(t, detector.requestAnswer(t.Context(), network.nodes["r1:0"].peers.getSelf(), false))
-		require.False(t, detector.checkIsolation(false, true))
-		network.isCut = func(a, b topology.Location) bool { return a != b }
-		time.Sleep(maxAnswerAge / 2)
-		knownissue.ExpectFailure(t, "a server without the trackers' leader switches on answers from before a second partition", !detector.checkIsolation(false, true))
-	})
+	for _, areTrackersSilent := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newTestNetwork(t, 3, 1, fakeSession{})
+			var isCut atomic.Bool
+			network.isCut = func(a, b topology.Location) bool { return a != b && isCut.Load() }
+			for name, node := range network.nodes {
+				network.giveRecord(name, 1)
+				close(node.recordConfirmed)
+			}
+			detector := newIsolationDetector(network.nodes["r0:0"], func() bool { return areTrackersSilent })
+			network.goroutines.Go(func() { detector.run(t.Context(), func() {}) })
+			require.True(t, detector.checkIsolation(false, true))
+			time.Sleep(maxAnswerAge / 2)
+			require.False(t, detector.checkIsolation(false, true))
+
+			isCut.Store(true)
+			verifiedAt := time.Now()
+			for range 2 {
+				require.Equal(t, !areTrackersSilent, detector.checkSwitch(verifiedAt), "only silent trackers may have committed a rollback")
+				time.Sleep(gossipTimeout)
+			}
+			isCut.Store(false)
+			time.Sleep(2 * fastRoundInterval)
+			require.True(t, detector.checkSwitch(verifiedAt))
+			detector.checkSwitch(time.Now())
+			synctest.Wait()
+			require.True(t, detector.checkSwitch(time.Now()), "the requests await no round")
+		})
+	}
 }

@@ -34,3 +34,17 @@ func (c *switchConfirmation) checkSwitch(confirmer ledgerConfirmer, position rec
 	}
 	return !c.usedAt.IsZero()
 }
+
+// peerConfirmation replaces switchConfirmation while the agent has no leader.
+type peerConfirmation struct {
+	position   record.Position // of the release
+	verifiedAt time.Time
+}
+
+// checkSwitch reports whether the switch to the verified release at position may start.
+func (c *peerConfirmation) checkSwitch(detector *isolationDetector, position record.Position, now time.Time) (isConfirmed bool) {
+	if c.position != position {
+		*c = peerConfirmation{position: position, verifiedAt: now}
+	}
+	return detector.checkSwitch(c.verifiedAt)
+}

@@ -12,15 +12,15 @@ import (
 
 // fakeConfirmer answers each request at once, unless isCutOff is set.
 type fakeConfirmer struct {
-	isCutOff     atomic.Bool
-	requestCount atomic.Uint64
+	isCutOff, isOverdue atomic.Bool
+	requestCount        atomic.Uint64
 }
 
 func (c *fakeConfirmer) RequestConfirmation() uint64 { return c.requestCount.Add(1) }
 
 func (c *fakeConfirmer) IsConfirmed(uint64) bool { return !c.isCutOff.Load() }
 
-func (c *fakeConfirmer) IsConfirmationOverdue() bool { return false }
+func (c *fakeConfirmer) IsConfirmationOverdue() bool { return c.isOverdue.Load() }
 
 func TestServerThatHasYetToNoticeAPartitionIsIsolated(t *testing.T) {
 	const channel = record.DefaultChannel
@@ -41,6 +41,21 @@ func TestServerThatHasYetToNoticeAPartitionIsIsolated(t *testing.T) {
 	a.leader.isCutOff.Store(false)
 	a.applyAssignments()
 	a.waitUntilActive(channel, "v2")
+}
+
+func TestPeersConfirmASwitchAfterItsDownloadIfTheLeaderIsSilent(t *testing.T) {
+	const channel = record.DefaultChannel
+	a := startTestAgent(t, map[string]string{channel: ""})
+	a.leader.isCutOff.Store(true)
+	a.leader.isOverdue.Store(true)
+	a.catchUp()
+	a.applyRecord(channel, record.Channel{Active: a.nameRelease("v1")})
+	downloadStartedAt := time.Now()
+	a.supplyRelease("v1")
+	a.waitUntilActive(channel, "v1")
+	verifiedAt := a.role.(*agentRole).isolation.verifiedAt.Load()
+	require.NotNil(t, verifiedAt)
+	require.True(t, verifiedAt.After(downloadStartedAt))
 }
 
 func TestConfirmationServesOneSwitchForALimitedTime(t *testing.T) {

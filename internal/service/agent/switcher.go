@@ -28,12 +28,13 @@ type switcher struct {
 	// possibleHolder is activationstate.Inputs.PossibleHolder, or nil.
 	possibleHolder atomic.Pointer[string]
 
-	stop          func()             // awaits the activator; nil until that runs; owned by the reconciler's goroutine
-	gate          switchGate         // owned by the reconciler's goroutine
-	isMarkedWrong *bool              // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
-	variantNames  *[]string          // the last value that storeVariantMarks has stored; owned by the reconciler's goroutine
-	repairs       repairObserver     // owned by the activator's goroutine
-	confirmation  switchConfirmation // owned by the activator's goroutine
+	stop             func()             // awaits the activator; nil until that runs; owned by the reconciler's goroutine
+	gate             switchGate         // owned by the reconciler's goroutine
+	isMarkedWrong    *bool              // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
+	variantNames     *[]string          // the last value that storeVariantMarks has stored; owned by the reconciler's goroutine
+	repairs          repairObserver     // owned by the activator's goroutine
+	peerConfirmation peerConfirmation   // owned by the activator's goroutine
+	confirmation     switchConfirmation // owned by the activator's goroutine
 }
 
 // readInputs returns the inputs for state, without IsCaughtUp and VerifiedIDs.
@@ -90,10 +91,14 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 			inputs.VerifiedIDs = append(inputs.VerifiedIDs, id)
 		}
 	}
-	if planned.needsConfirmation && inputs.IsCaughtUp && slices.Contains(inputs.VerifiedIDs, planned.ungranted.GetID()) {
+	switch {
+	case planned.ungranted == nil || !inputs.IsCaughtUp || !slices.Contains(inputs.VerifiedIDs, planned.ungranted.GetID()):
+		s.confirmation, s.peerConfirmation = switchConfirmation{}, peerConfirmation{}
+	case planned.needsConfirmation:
 		inputs.IsIsolated = !s.confirmation.checkSwitch(s.node.confirmer, planned.ungranted.Position, time.Now())
-	} else {
+	default:
 		s.confirmation = switchConfirmation{}
+		inputs.IsIsolated = !s.peerConfirmation.checkSwitch(s.reconciler.isolation, planned.ungranted.Position, time.Now()) || inputs.IsIsolated
 	}
 	return inputs
 }
