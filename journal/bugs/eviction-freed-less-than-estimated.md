@@ -13,7 +13,7 @@ It counts none once the file system has refused a write for which it showed spac
 
 **Other options.** One extent for each piece would not help existing packs. Separating the pieces before the eviction needs room for all that the other releases keep, which a full origin lacks. The first attempt applied the lower bound to delta bases too, which left an origin with `--retain-releases 1` unable to evict its base.
 
-**Cost and limits.** The rewrite delays that upload, and uses up to one pack of the reserve. If the reserve is smaller than a pack of 64 MiB, as on a volume below 7 GB or after another program has used it, an upload can still be refused; a lower `--retain-releases` then makes room.
+**Cost and limits.** The rewrite delays that upload, and uses up to one pack of the reserve. If the reserve is smaller than a pack of 64 MiB, as on a volume below 7 GB or after another program has used it, an upload can still be refused; a lower `--retain-releases` then makes room. `TestConsentOnBtrfsEvictsAReleaseIfTheRestOfItsPackExceedsTheReserve` is an expected failure.
 A read error in a pack, or another program that takes the reserve during the rewrite, can fail the upload after the eviction. Compression by the file system is not accounted for.
 
 **Tests.** `TestOriginEvictsOnlyIfTheFileSystemFreesTheSpace`, `TestReleaseWhoseDeletionFreesNothingIsNotEvicted`, `TestOriginOnBtrfsRecoversTheSpaceOfAReleaseThatItNoLongerRetains`, `TestConsentOnBtrfsEvictsAReleaseWhoseSpaceOnlyARewriteFrees`, `TestBtrfsOriginEvictsOnlyIfTheRestOfThePackFitsInTheReserve`.

@@ -11,7 +11,7 @@ So each activation, and the scrub of an active release, also preallocates a spar
 
 **Cost.** One copy of each such ELF file, and its size in free space, only where neither direct I/O nor the device is available.
 
-**Limits.** A spare file is missing if it has never fitted beside the reserve, if a download has taken the space since the release was last active, or after its use. The closing copy then remains.
+**Limits.** A spare file is missing if it has never fitted beside the reserve, if a download has taken the space since the release was last active, or after its use. The closing copy then remains, so a disk that is full by then still blocks the rollback: `TestRunningExecutableIsRereadOnAFullJournaledDiskAfterADownloadHasTakenItsSpareFile` is an expected failure.
 
 **Other options.** Freeing a reserve gains nothing if root has used the reserved blocks. A spare file that never yields would refuse releases that fit.
 

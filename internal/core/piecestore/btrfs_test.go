@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/core/retention"
+	"rackswarm/test/knownissue"
 )
 
 // newInterleavedBtrfsOrigin returns a store with reserveBytes and little else free, in whose first pack every second piece is only in the oldest release.
@@ -58,4 +59,17 @@ func TestBtrfsOriginEvictsOnlyIfTheRestOfThePackFitsInTheReserve(t *testing.T) {
 			requireReadable(t, view, next)
 		}
 	}
+}
+
+func TestConsentOnBtrfsEvictsAReleaseIfTheRestOfItsPackExceedsTheReserve(t *testing.T) {
+	o, next := newInterleavedBtrfsOrigin(t, 40*testPieceSize), newSizedRelease(160, 60)
+	view := o.openGuardedUpload(next)
+	view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
+	err := errors.Join(view.Reserve(), next.writePieces(view, 60), o.Sync())
+	if err != nil {
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		o.requireComplete(o.active, o.oldest)
+	}
+	// The oldest release has 80 pieces of its own.
+	knownissue.ExpectFailure(t, "on Btrfs, an upload with consent is refused if the rest of the evicted release's pack exceeds the reserve", err != nil)
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 // denyDeviceAccess makes an open of the block device of directory fail with EACCES. It requires enterMountNamespace.
@@ -97,6 +98,20 @@ func TestRunningExecutableIsRereadIfTheJournaledDiskFillsBeforeItsReleaseIsClose
 	require.NoError(t, previous.rereadUntilFault())
 	previous.activate()
 	require.NotEqual(t, mappedInode, mustStatFile(t, previous.getPath("cat.sh")).inode, "the blocks of the mapped file were never reread")
+}
+
+func TestRunningExecutableIsRereadOnAFullJournaledDiskAfterADownloadHasTakenItsSpareFile(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	previous := replaceRunningRelease(t)
+	require.NoError(t, previous.store.removeSpareFiles(t.Context(), previous.store.measureSpareFiles())) // as in TestSpareFileYieldsItsSpaceToARelease
+	exhaustFileSystem(t, previous.store.directory)
+	fault := previous.rereadUntilFault()
+	if fault != nil {
+		require.ErrorIs(t, fault, ErrDiskFull)
+	}
+	knownissue.ExpectFailure(t, "without root and a spare file, a switch to a running executable needs space for its copy on ext4 with data=journal", fault != nil)
 }
 
 func TestSpareFileYieldsItsSpaceToARelease(t *testing.T) {
