@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestUploadOfAVariantEvictsNoOtherVariantOfItsBase(t *testing.T) {
@@ -33,9 +31,47 @@ func TestVariantsThatCanNeverFitEvictNoRelease(t *testing.T) {
 	publishSequence(t, fleet, 1, 4, 6<<20)
 	source := WriteFiles(t, map[string][]byte{"a/model.bin": GenerateBytes(8, variantSize), "b/model.bin": GenerateBytes(9, variantSize)})
 	fleet.Run("publish", source, "--name", "v5", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction").RequireFailure(t, 1, "disk is full")
-	rollback := fleet.Run("rollback", "v1")
-	if rollback.ExitCode != 0 {
-		rollback.RequireFailure(t, 1, `cannot roll back to release "v1"`)
-	}
-	knownissue.ExpectFailure(t, "the first variant evicts rollback releases, although the second cannot fit", rollback.ExitCode != 0)
+	fleet.MustRun("rollback", "v1")
+}
+
+func TestVariantsEvictIfTheirDistinctNewPiecesFit(t *testing.T) {
+	t.Parallel()
+	const releaseSize = 6 << 20
+	fleet := StartFleet(t, 0)
+	restartOnSmallDisk(t, fleet.Origins[0], 26<<20)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 3, releaseSize)
+	held, repeated := GenerateBytes(7, releaseSize), GenerateBytes(8, 2*releaseSize)
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"a/held.bin": held, "b/config.txt": []byte("b")}), "--name", "v4", "--variant", "gpu=a:a", "--variant", "gpu=b:b")
+	// The files have 40 MiB, of which 16 MiB are distinct and new.
+	source := WriteFiles(t, map[string][]byte{
+		"a/held.bin": held, "a/model.bin": repeated, "a/adapter.bin": GenerateBytes(9, 2<<20),
+		"b/held.bin": held, "b/model.bin": repeated, "b/adapter.bin": GenerateBytes(10, 2<<20),
+	})
+	fleet.MustRun("publish", source, "--name", "v5", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction")
+	require.Equal(t, "v5", fleet.GetStatus().TargetRelease)
+}
+
+func TestVariantsOnABaseEvictIfTheirDistinctNewPiecesFit(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	restartOnSmallDisk(t, fleet.Origins[0], 26<<20)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 4, 6<<20)
+	adapter := GenerateBytes(8, 12<<20)
+	source := WriteFiles(t, map[string][]byte{"a/adapter.bin": adapter, "b/adapter.bin": adapter})
+	fleet.MustRun("publish", source, "--name", "v5", "--base", "v4", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction")
+	require.Equal(t, "v5", fleet.GetStatus().TargetRelease)
+}
+
+func TestVariantsThatFitOnlyWithoutTheirBaseEvictNoRelease(t *testing.T) {
+	t.Parallel()
+	const variantSize = 8 << 20
+	fleet := StartFleet(t, 0)
+	restartOnSmallDisk(t, fleet.Origins[0], 26<<20)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 4, 6<<20)
+	source := WriteFiles(t, map[string][]byte{"a/adapter.bin": GenerateBytes(8, variantSize), "b/adapter.bin": GenerateBytes(9, variantSize)})
+	fleet.Run("publish", source, "--name", "v5", "--base", "v3", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction").RequireFailure(t, 1, "disk is full")
+	fleet.MustRun("rollback", "v1")
 }

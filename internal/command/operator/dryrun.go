@@ -249,10 +249,12 @@ func (p *publisher) omitEvictable(originManifests []*manifest.Manifest) []*manif
 	isKept := map[manifest.Digest]bool{}
 	for name, channel := range p.start.Channels {
 		for _, release := range channel.Recent {
-			isKept[release.ManifestDigest] = isKept[release.ManifestDigest] || !consent.CoversChannel(name)
+			for _, content := range record.ListContents(&release) {
+				isKept[content.ManifestDigest] = isKept[content.ManifestDigest] || !consent.CoversChannel(name)
+			}
 		}
-		for _, release := range channel.ListReleases() {
-			isKept[release.ManifestDigest] = true
+		for _, content := range record.ListContents(channel.ListReleases()...) {
+			isKept[content.ManifestDigest] = true
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(originManifests), func(release *manifest.Manifest) bool { return !isKept[manifest.ComputeDigest(release.Marshal())] })

@@ -91,6 +91,7 @@ type publisher struct {
 	variants    []*publisher
 	parent      *publisher
 	variantName string
+	spaceCheck  variantSpaceCheck
 
 	// Set by findInputs and prepareSource.
 	listing     *chunking.Listing

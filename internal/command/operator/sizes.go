@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/delta"
+	"rackswarm/internal/service/upload"
 )
 
 // SizeReport divides a release by how it reaches a server that holds what most servers of the channel hold.
@@ -171,21 +172,10 @@ func (p *publisher) listServerManifests() (held []*manifest.Manifest) {
 }
 
 // fetchOmittedManifests returns the origin's manifests of the record's releases that isNeeded selects and listHistory omits.
-func (p *publisher) fetchOmittedManifests(ctx context.Context, isNeeded func(manifest.Digest) bool) (releases []*manifest.Manifest, _ error) {
-	history, isOmitted := p.listHistory(p.baseRelease), map[manifest.Digest]bool{}
-	for _, name := range p.start.ListChannelNames() {
-		channel := p.start.GetChannel(name)
-		candidates := []*record.Release{channel.Active, channel.Staged}
-		for index := range channel.Recent {
-			candidates = append(candidates, &channel.Recent[index])
-		}
-		for _, release := range record.ListContents(candidates...) {
-			if release != nil && !slices.Contains(history, release.ManifestDigest) && isNeeded(release.ManifestDigest) {
-				isOmitted[release.ManifestDigest] = true
-			}
-		}
-	}
-	if len(isOmitted) == 0 {
+func (p *publisher) fetchOmittedManifests(ctx context.Context, isNeeded func(manifest.Digest) bool) ([]*manifest.Manifest, error) {
+	history := p.listHistory(p.baseRelease)
+	omitted := slices.DeleteFunc(listRecordedManifests(p.start), func(digest manifest.Digest) bool { return slices.Contains(history, digest) || !isNeeded(digest) })
+	if len(omitted) == 0 {
 		return nil, nil
 	}
 	client, err := p.operator.dialOrigin(ctx, p.connector.address)
@@ -193,7 +183,12 @@ func (p *publisher) fetchOmittedManifests(ctx context.Context, isNeeded func(man
 		return nil, err
 	}
 	defer client.Close()
-	for digest := range isOmitted {
+	return fetchManifests(ctx, client, omitted)
+}
+
+// fetchManifests returns those of digests that the origin retains. After an error, it returns the earlier ones too.
+func fetchManifests(ctx context.Context, client *upload.Client, digests []manifest.Digest) (releases []*manifest.Manifest, _ error) {
+	for _, digest := range digests {
 		inventory, err := client.GetInventory(ctx, []manifest.Digest{digest}, "")
 		if err != nil {
 			return releases, err

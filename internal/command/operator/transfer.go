@@ -175,7 +175,11 @@ func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
 			p.restoreDeltaMaps(ctx)
 		}
 		preparedClient, preparedAddress = client, address
-		err = client.SendRelease(ctx, p.transfer)
+		objection, err := p.setEvictionConsent(ctx, client)
+		if err != nil {
+			return false, err
+		}
+		err = addEvictionObjection(client.SendRelease(ctx, p.transfer), objection)
 		p.uploadedBytes += progress.SentBytes.Load()
 		p.uploadWireBytes += progress.WireBytes.Load()
 		hasProgressed, maxStoredBytes[address] = progress.GetStoredBytes() > maxStoredBytes[address], max(progress.GetStoredBytes(), maxStoredBytes[address])
@@ -186,7 +190,7 @@ func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
 			return hasProgressed, err
 		}
 		onSent()
-		return hasProgressed, client.FinishUpload(ctx)
+		return hasProgressed, addEvictionObjection(client.FinishUpload(ctx), objection)
 	})
 }
 

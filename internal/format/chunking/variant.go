@@ -39,6 +39,9 @@ func (l *Listing) SelectVariant(directory string, directories []string) (*Listin
 	return selected, nil
 }
 
+// GetSizeBytes returns the size of the listed files, in which a common file of several variants counts once.
+func (l *Listing) GetSizeBytes() int64 { return l.sizeBytes }
+
 // ListCommonPaths returns the files that do not come from the directory of a variant.
 func (l *Listing) ListCommonPaths() (paths []string) {
 	tree, _ := l.tree.(variantTree)

@@ -1,0 +1,157 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/upload"
+)
+
+// An origin plans the upload of each variant alone. So that none evicts for a release that cannot
+// fit, the command passes on PublishRequest.AllowsEviction only to an origin with room for all of them.
+
+// variantSpaceCheck belongs to a publisher with variants.
+type variantSpaceCheck struct {
+	mutex sync.Mutex
+	// manifests has that of each variant, or is nil until an origin has less space than the listed files and the base.
+	manifests []*manifest.Manifest
+	// objections has, by the address of each checked origin, the reason why it must not evict, or "".
+	objections map[string]string
+}
+
+// setEvictionConsent precedes each upload to client. It returns the reason why that lacks a consent which the request has, or "".
+func (p *publisher) setEvictionConsent(ctx context.Context, client *upload.Client) (objection string, err error) {
+	if p.parent == nil || !p.request.AllowsEviction {
+		return "", nil
+	}
+	check := &p.parent.spaceCheck
+	check.mutex.Lock()
+	defer check.mutex.Unlock()
+	objection, isChecked := check.objections[p.connector.address]
+	if !isChecked { // The uploads of the variants will reduce the origin's space.
+		if objection, err = p.parent.checkVariantSpace(ctx, client); err != nil {
+			return "", err
+		}
+		if check.objections == nil {
+			check.objections = map[string]string{}
+		}
+		check.objections[p.connector.address] = objection
+	}
+	p.transfer.AllowsEviction = objection == ""
+	return objection, nil
+}
+
+// addEvictionObjection adds a result of setEvictionConsent to a refusal by the origin.
+func addEvictionObjection(err error, objection string) error {
+	if refusal, isRefused := errors.AsType[*upload.RefusedError](err); isRefused && objection != "" {
+		return &upload.RefusedError{Message: fmt.Sprintf("--allow-eviction has no effect, since %s: %s", objection, refusal.Message)}
+	}
+	return err
+}
+
+// checkVariantSpace returns the reason why the origin of client must not evict for the variants, or "". err is a failure of that origin.
+func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client) (objection string, err error) {
+	space, err := client.MeasureSpace(ctx, true)
+	availableBytes := space.AvailableBytes + p.sumEarlierAttemptBytes()
+	if err != nil || p.listing.GetSizeBytes()+sumContentBytes(p.baseRelease) <= availableBytes {
+		return "", err
+	}
+	if p.spaceCheck.manifests == nil {
+		p.operator.progress.printLinef("The variants may not fit on the origin; reading all of them before any eviction.")
+		if p.spaceCheck.manifests, err = p.hashVariants(ctx); err != nil {
+			return fmt.Sprintf("the size of the variants is unknown (%v)", err), context.Cause(ctx)
+		}
+	}
+	held, err := fetchManifests(ctx, client, listRecordedManifests(p.start))
+	if err != nil {
+		return "", err
+	}
+	held = p.omitEvictable(held) // availableBytes includes the space of the others.
+	var neededBytes int64
+	for _, variant := range p.spaceCheck.manifests {
+		neededBytes, held = neededBytes+measureNewPieces(variant, held), append(held, variant)
+	}
+	if neededBytes <= availableBytes {
+		return "", nil
+	}
+	return fmt.Sprintf("the variants need %s together, and every permitted eviction would leave only %s available",
+		fleetstatus.FormatSize(neededBytes), fleetstatus.FormatSize(availableBytes)), nil
+}
+
+// sumEarlierAttemptBytes returns the size of the leased uploads with the request's name. An origin may have their pieces, and count that space as used.
+func (p *publisher) sumEarlierAttemptBytes() (sizeBytes int64) {
+	for _, publication := range p.start.GetChannel(p.operator.channel).Publications {
+		if isNamed(publication.Upload, p.request.Name) {
+			sizeBytes += sumContentBytes(publication.Upload)
+		}
+	}
+	return sizeBytes
+}
+
+// sumContentBytes returns the size of all variants of release, which may be nil.
+func sumContentBytes(release *record.Release) (sizeBytes int64) {
+	for _, content := range record.ListContents(release) {
+		if content != nil {
+			sizeBytes += content.SizeBytes
+		}
+	}
+	return sizeBytes
+}
+
+// hashVariants returns the manifest of each variant. It uses other publishers, since those of the variants read their sources during the upload.
+func (p *publisher) hashVariants(ctx context.Context) (manifests []*manifest.Manifest, _ error) {
+	reader := p.operator.newPublisher(p.request)
+	reader.reservation, reader.latest, reader.start, reader.baseRelease, reader.listing, reader.getSnapshot = p.reservation, p.latest, p.start, p.baseRelease, p.listing, p.getSnapshot
+	if err := reader.createVariants(ctx); err != nil {
+		return nil, err
+	}
+	for _, variant := range reader.variants {
+		if err := variant.hashSource(ctx); err != nil {
+			return nil, addVariantName(variant.variantName, err)
+		}
+		manifests = append(manifests, variant.manifest)
+	}
+	return manifests, nil
+}
+
+// hashSource sets manifest, with the cuts of prepareSource.
+func (p *publisher) hashSource(ctx context.Context) (err error) {
+	defer p.connector.disconnect()
+	history := p.listHistory(p.baseRelease)
+	if err := p.fetchInventory(ctx, history); err != nil {
+		return err
+	}
+	if err := p.openSource(ctx, p.listing, history, p.baseRelease); err != nil {
+		return err
+	}
+	p.transfer.Reader.DiscardPieces()
+	if err := p.transfer.Reader.Run(ctx); err != nil {
+		return err
+	}
+	p.manifest, err = p.transfer.Reader.BuildManifest()
+	return err
+}
+
+// listRecordedManifests returns the distinct manifest digests of the active, staged and recent releases of each channel.
+func listRecordedManifests(state record.State) (digests []manifest.Digest) {
+	var releases []*record.Release
+	for _, name := range state.ListChannelNames() {
+		channel := state.GetChannel(name)
+		releases = append(releases, channel.Active, channel.Staged)
+		for index := range channel.Recent {
+			releases = append(releases, &channel.Recent[index])
+		}
+	}
+	for _, release := range record.ListContents(releases...) {
+		if release != nil && !slices.Contains(digests, release.ManifestDigest) {
+			digests = append(digests, release.ManifestDigest)
+		}
+	}
+	return digests
+}
