@@ -177,7 +177,7 @@ func (v *View) isAttemptSuperseded(due Attempt) bool {
 
 func (v *View) startAttempt(attempt Attempt) {
 	if v.Attempt = attempt; attempt.Purpose == PurposeActivate || attempt.Purpose == PurposeRepeat {
-		v.updateFallback(attempt.Release)
+		v.setFallback(v.selectFallback(attempt.Release), attempt.Release.Position)
 	}
 	v.IsRetryAfterRepair = v.IsRetryAfterRepair && !attempt.NeedsGrant
 	v.HasGrantSinceRestore = v.HasGrantSinceRestore || v.IsRestored && attempt.NeedsGrant

@@ -44,11 +44,16 @@ func (v *View) selectFallback(target Release) Release {
 			return release
 		}
 	}
-	isOwnRunning := own == v.Current && !v.IsRestored && v.inputs.Assignment.LoadedPosition.Compare(own.Position) <= 0
-	if isOwnRunning || !v.isFallbackWithdrawn(own, target.Position) {
+	if v.isLastResort(own, target.Position) {
 		return own
 	}
 	return Release{}
+}
+
+// isLastResort reports whether a revert may go to own if no later release works. A withdrawn one must be the last that the service has loaded.
+func (v *View) isLastResort(own Release, endPosition record.Position) bool {
+	isLastLoaded := own == v.LastGood && !v.IsRestored && v.inputs.Assignment.LoadedPosition.Compare(own.Position) <= 0
+	return isLastLoaded || !v.isFallbackWithdrawn(own, endPosition)
 }
 
 // isFallbackWithdrawn is isWithdrawn without the rollbacks up to SkippedPosition.
@@ -56,10 +61,10 @@ func (v *View) isFallbackWithdrawn(kept Release, endPosition record.Position) bo
 	return v.findWithdrawalPosition(kept, endPosition).Compare(v.SkippedPosition) > 0
 }
 
-// updateFallback selects Fallback at the start of an attempt for target.
-func (v *View) updateFallback(target Release) {
-	if v.Fallback = v.selectFallback(target); v.Fallback != (Release{}) {
-		v.SkippedPosition = getMaxPosition(v.SkippedPosition, v.findWithdrawalPosition(v.Fallback, target.Position))
+// setFallback makes fallback, which may be zero, that of the release at position, and skips any rollback between the two.
+func (v *View) setFallback(fallback Release, position record.Position) {
+	if v.Fallback = fallback; fallback != (Release{}) {
+		v.SkippedPosition = getMaxPosition(v.SkippedPosition, v.findWithdrawalPosition(fallback, position))
 	}
 }
 
@@ -87,7 +92,7 @@ func (v *View) replaceFailedFallback() {
 	}
 	var next Release
 	for _, release := range append([]Release{v.LastGood}, v.Retained...) {
-		isGood := release == v.LastGood && !v.isFallbackWithdrawn(release, v.Failure.ReleasePosition) ||
+		isGood := release == v.LastGood && v.isLastResort(release, v.Failure.ReleasePosition) ||
 			slices.Contains(v.inputs.HeldDigests, release.ManifestDigest) && !v.isWithdrawn(release, v.Failure.ReleasePosition) &&
 				slices.ContainsFunc(v.Channel.PastRollouts, func(past record.PastRollout) bool { return past.IsGood && past.Release.Position == release.Position })
 		isOlder := release.Position.Compare(v.Fallback.Position) < 0 && !release.hasNameAndIDOf(v.Fallback) && release.Name != v.Failure.ReleaseName
@@ -97,6 +102,7 @@ func (v *View) replaceFailedFallback() {
 	}
 	if next != (Release{}) {
 		v.Failure.Cause += fmt.Sprintf("; the revert to release %q failed: %s", v.Fallback.Name, v.Failure.RevertCause)
-		v.Fallback, v.Failure.RevertCause = next, ""
+		v.Failure.RevertCause = ""
+		v.setFallback(next, v.Failure.ReleasePosition)
 	}
 }

@@ -133,3 +133,28 @@ func TestRevertReportsAMissingHolderOnlyForAReleaseThatTheServerLacks(t *testing
 	s.inputs.HeldDigests = append(s.inputs.HeldDigests, heldDigest)
 	require.Equal(t, `activation hook failed for release "v2": exit status 1; it reverts to its own copy of release "v1"`, s.getReport().Reason)
 }
+
+func TestRepeatedRollbackKeepsTheFallbackOfARunningHook(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	s.publishRelease("v2")
+	s.runActions()
+	s.publishRollback("v1")
+	s.runActionsUntil("load v1")
+	s.publishRollback("v1")
+	require.Equal(t, "cancel", s.startGrantedAction())
+	s.FinishAction(Result{IsCancelled: true})
+	s.failingActions = []string{"load v1"}
+	require.Equal(t, []string{"switch v1", "load v1", "switch v2", "load v2"}, s.runActions())
+}
+
+func TestFailedRevertToAMissedRollbackReturnsToTheLastGoodRelease(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	s.publishRelease("v2")
+	s.runActions()
+	s.publishRollback("v1")
+	s.publishRelease("v3")
+	s.failingActions = []string{"load v1", "load v3"}
+	require.Equal(t, []string{"switch v3", "load v3", "switch v1", "load v1", "switch v2", "load v2"}, s.runActions())
+	s.retryHooks()
+	require.Equal(t, []string{"switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
+}
