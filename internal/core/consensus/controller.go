@@ -102,7 +102,7 @@ func (r *Replica) contributeControllerState() {
 	for _, address := range r.ListAddresses() {
 		if (r.cluster.log.voterIDs[address] == r.voterID || r.ownAddresses[address]) && r.cluster.log.controller.AwaitsContribution(address) {
 			if r.controller.contributedAt = r.now; r.GetNewest().GetState().HasDiscarded(r.controller.state.RecordPosition) {
-				r.controller.state.Version = min(r.controller.state.Version, 1) // Any state of the selected history supersedes it.
+				r.controller.state.Version = min(r.controller.state.Version, rollout.DiscardedVersion)
 			}
 			r.proposeControllerEntry(rollout.NewContribution(address, r.controller.state))
 		}
@@ -111,7 +111,7 @@ func (r *Replica) contributeControllerState() {
 
 // setController replaces the applied state of the controller.
 func (r *Replica) setController(applied rollout.Log) {
-	if r.cluster.log.controller = applied; applied.IsStarted || applied.State.Version > r.controller.state.Version {
+	if r.cluster.log.controller = applied; applied.IsStarted || applied.State.IsNewerThan(r.controller.state) {
 		r.controller.state = applied.State
 	}
 }

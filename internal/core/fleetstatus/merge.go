@@ -75,7 +75,7 @@ func (s *Snapshot) omitAbsentNodes(names []string) []NodeStatus {
 
 // selectController replaces Controller by state, if that is newer.
 func (s *Snapshot) selectController(state rollout.State) {
-	if state.Version > s.Controller.Version {
+	if state.IsNewerThan(s.Controller) {
 		s.Controller = state
 	}
 }

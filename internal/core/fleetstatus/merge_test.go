@@ -52,3 +52,13 @@ func TestMergeRemembersWhatEmptiedTrackerHasLost(t *testing.T) {
 	slow.SilentTime = time.Hour
 	require.False(t, actual.IsAbsent(&slow), "the tracker has only just started")
 }
+
+func TestMergeTakesNoControllerStateOfMembersThatARecoveryHasOmitted(t *testing.T) {
+	omitted, recovered := fixture.NewSnapshot(record.Channel{Active: v2}), fixture.NewSnapshot(record.Channel{Active: v2})
+	recovered.State.Position.Epoch++
+	omitted.Controller.Version, omitted.Controller.RecordPosition = 9, omitted.State.Position
+	recovered.Controller.Version, recovered.Controller.RecordPosition = 7, recovered.State.Position
+	for _, actual := range []*fleetstatus.Snapshot{mergeSnapshots(nil, omitted, recovered), mergeSnapshots(nil, recovered, omitted), mergeSnapshots(omitted, recovered)} {
+		require.Equal(t, recovered.Controller, actual.Controller)
+	}
+}

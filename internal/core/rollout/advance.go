@@ -99,6 +99,7 @@ func (p *pass) advanceChannel(previous Channel) {
 	p.addHooklessCanaries()
 	p.applyClearHalt()
 	backups := p.restoreFailures()
+	p.continuePlanLimits()
 	for _, rollout := range p.Rollouts {
 		p.applyReports(rollout)
 		p.dropLostDisks(rollout)
@@ -192,11 +193,12 @@ func (p *pass) isRollbackDue() bool {
 		return false
 	}
 	rollout := p.FindRollout(p.channel.Active.Position)
-	if rollout.Result == ResultSucceeded && !rollout.PredatesCluster {
-		return false // Only another history can have started it.
+	continuedPosition := p.channel.Active.ContinuedPosition
+	mayLackRollback := rollout.LacksHistory || rollout.PredatesCluster && continuedPosition != record.Position{}
+	if rollout.Result == ResultSucceeded && !mayLackRollback {
+		return false // Only another history, or members that a recovery has omitted, can have started it.
 	}
 	hasFailed := rollout.Result == ResultNone && rollout.IsHalted()
-	continuedPosition := p.channel.Active.ContinuedPosition
 	if continued := p.FindRollout(continuedPosition); hasFailed || continued != nil && continued.Result == ResultRolledBack {
 		return true
 	}

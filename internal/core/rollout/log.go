@@ -40,8 +40,9 @@ func (l Log) NewEntry(input Input, minVersion uint64) *trackerpb.ControllerEntry
 func (l Log) ApplyEntry(entry *trackerpb.ControllerEntry) Log {
 	switch change, address := entry.GetChange(), entry.GetContributorAddress(); {
 	case address != "" && !l.IsStarted:
-		if l.ContributorAddresses = record.MergeNames(l.ContributorAddresses, []string{address}); change.GetVersion() > l.State.Version {
-			l.State = DecodeState(change)
+		l.ContributorAddresses = record.MergeNames(l.ContributorAddresses, []string{address})
+		if contributed := DecodeState(change); contributed.IsNewerThan(l.State) {
+			l.State = contributed
 		}
 	case address != "", change.GetVersion() == 0:
 	case !l.IsStarted && change.GetBaseVersion() == 0:

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"rackswarm/internal/format/record"
@@ -20,6 +21,20 @@ func (p *pass) continueSuccess() {
 	if active := p.channel.Active; active != nil && active.IsMoved() && p.channel.GetPlan() == nil && p.FindRollout(active.ContinuedPosition).Result == ResultSucceeded {
 		p.FindRollout(active.Position).Result = ResultSucceeded
 	}
+}
+
+// continuePlanLimits gives a moved plan the limit of failures and the halt of its earlier rollout, so that neither depends on the present servers.
+func (p *pass) continuePlanLimits() {
+	if p.channel.GetPlan() == nil {
+		return
+	}
+	moved, earlier := p.FindRollout(p.channel.Active.Position), p.FindRollout(p.channel.Active.ContinuedPosition)
+	if earlier == nil || moved.Result != ResultNone {
+		return
+	}
+	moved.ToleratedCount = max(moved.ToleratedCount, earlier.ToleratedCount)
+	// updateHalts ends only the halt of moved, so earlier must not keep the count.
+	moved.HaltingCount, earlier.HaltingCount = cmp.Or(moved.HaltingCount, earlier.HaltingCount), 0
 }
 
 // restorePlan derives the success or the step of the plan from the servers' reports.

@@ -12,6 +12,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -273,6 +274,19 @@ type State struct {
 	// RecordPosition is that of the newest record that the controller has applied.
 	RecordPosition record.Position
 	Channels       map[string]Channel // by name
+}
+
+// DiscardedVersion is the State.Version that a member gives the state of a discarded history, so that any other supersedes it.
+const DiscardedVersion = 1
+
+// IsNewerThan reports whether s supersedes other. Members that a recovery has omitted may keep
+// raising the Version of their own state, so the generation and the epoch of RecordPosition rank first.
+func (s State) IsNewerThan(other State) bool {
+	if min(s.Version, other.Version) <= DiscardedVersion {
+		return s.Version > other.Version
+	}
+	position, otherPosition := s.RecordPosition, other.RecordPosition
+	return cmp.Or(cmp.Compare(position.Generation, otherPosition.Generation), cmp.Compare(position.Epoch, otherPosition.Epoch), cmp.Compare(s.Version, other.Version)) > 0
 }
 
 // ApplyRollbacks returns fleet with the plans' rollbacks that the controller has started.

@@ -1,0 +1,15 @@
+# A recovery ended the halt of a plan that it moved
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** A plan with `--max-failures 2` had halted on the only server of its step, and two servers had joined that step. After `trackers recover --history`, the release reached every server without a command.
+
+**Cause.** The moved release has a new `Rollout`, which took only the step from the earlier one. So the halt, and the limit of a percentage, were derived again from the present servers.
+
+**Fix.** `continuePlanLimits` moves `HaltingCount` and `ToleratedCount` with the plan, also after a server's copy has restored them.
+
+**Cost.** None.
+
+**Open.** A server that had activated the release and left no longer counts in its step, so a tolerated failure can become most of that step and fail the plan. Copying its entry would exempt a new server with that name from halts, so the count of departures has to read both rollouts. That was not built.
+
+**Tests.** `TestMovedPlanKeepsAHaltDuringWhichServersHaveJoined`, `TestMovedPlanKeepsItsToleratedPercentageAfterAScaleIn`. `TestMovedPlanKeepsAFailureToleratedBesideADepartedServer` is an expected failure.

@@ -1,0 +1,14 @@
+# One returning server rolled back a plan that had succeeded
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** Two members and one server were cut off during a bake, and the third member was recovered. `deploy` exited with 0. The omitted members then counted the canary as lost and rolled back, and when their server returned, the whole fleet followed it.
+
+**Cause.** `isRollbackDue` protected a success only in a rollout without `PredatesCluster`, which every rollout has after a recovery.
+
+**Fix.** A success is final unless the trackers have lost the rollout's state, or a recovery has moved it and its result may have been unknown.
+
+**Cost and limits.** A rollback that only the omitted members knew is also disregarded if it preceded the recovery, and no server shows it before the success.
+A server that has followed their rollback has a position above the active release, so it keeps the fallback until the next release, or a `rollback` to the active one. To move it, a signed record must give the release a new position.
+
+**Tests.** `TestRollbackByOmittedMembersChangesNoSuccessWithAKnownHistory`. `TestServerThatOmittedMembersHaveRolledBackActivatesTheSucceededRelease` is an expected failure.
