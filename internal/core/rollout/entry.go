@@ -126,6 +126,9 @@ func (p *pass) deriveEntry(rollout *Rollout, server *Server, isOpen bool, previo
 // applyReport returns the entry that follows from the last report of server.
 func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry {
 	entry = resolveImportedFailure(rollout, server, entry)
+	if isRetiredNameReused(server, entry) {
+		entry.Phase = PhaseAbsent // as before its removal
+	}
 	if server.IsReachable && (entry.Phase == PhaseAbsent || entry.Phase == PhaseUnknown) {
 		entry = p.deriveEntry(rollout, server, p.isOpen(rollout), entry)
 	}
@@ -156,6 +159,12 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 		entry.Presence = max(entry.Presence, PresenceSilent)
 	}
 	return entry
+}
+
+// isRetiredNameReused reports whether server is a new machine, and entry that of one which was removed under a cordon.
+func isRetiredNameReused(server *Server, entry Entry) bool {
+	return entry.Phase == PhaseObserved && entry.Presence == PresenceDeparted && entry.Cause == "" &&
+		server.Report.RunningName == "" && !server.HasDeparted && !server.FollowsCleanExit
 }
 
 // countReplacement returns entry with a new server that has taken the name. After a crash, applyFailures has given entry a Cause.

@@ -1,0 +1,50 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
+)
+
+// passesHaltAsAReplacement reports whether a new machine activates the release of a halted plan, under the name of a healthy server that retire has stopped.
+func passesHaltAsAReplacement(t *testing.T, retire func(*world, *server)) bool {
+	t.Helper()
+	w, plan := newWorld(t, 1, nil, 3, 2), newRackPlan()
+	plan.BakeDuration, plan.RollsBack = time.Hour, false
+	w.deployUntilBaking(plan)
+	replaced := w.findServer("r0-0")
+	retire(w, replaced)
+	w.findServer("r0-1").servedName = ""
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.requireCommit(record.ActionCordon, w.cordonServers())
+	replaced.servedName = ""
+	replaced.restartWithEmptyDisk()
+	w.runFor(30 * time.Second)
+	require.True(t, w.findRollout("v2").IsHalted())
+	hasPassed := replaced.servedName == "v2"
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.waitUntil("the activation after the halt", func() bool { return replaced.servedName == "v2" })
+	return hasPassed
+}
+
+func TestReplacementOfACordonedAndRemovedServerPassesNoHalt(t *testing.T) {
+	require.False(t, passesHaltAsAReplacement(t, func(w *world, replaced *server) {
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		replaced.killProcess()
+		w.runFor(20 * time.Second)
+		replaced.removeFromFleet()
+		w.runFor(5 * time.Second)
+	}))
+}
+
+func TestReplacementAfterACleanExitPassesNoHalt(t *testing.T) {
+	hasPassed := passesHaltAsAReplacement(t, func(w *world, replaced *server) {
+		replaced.stopProcess()
+		w.runFor(5 * time.Second)
+	})
+	knownissue.ExpectFailure(t, "a new machine inherits the activation of the server whose name it takes after a clean exit", hasPassed)
+}
