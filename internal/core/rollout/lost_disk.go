@@ -63,9 +63,11 @@ func (p *pass) awaitsEarlierServer(rollout *Rollout) bool {
 		!slices.ContainsFunc(p.servers, func(server *Server) bool { return server.IsReachable && !rollout.Entries[server.Name].HasJoined })
 }
 
-// awaitsUnlistedServers reports whether emptied trackers may yet learn of the servers among which the plan of rollout tolerates failures.
+// awaitsUnlistedServers reports whether emptied trackers may yet learn of the servers among which the plan of rollout tolerates failures,
+// or of one whose newer FailureBackup ends a restored failure that has not halted the plan.
 func (p *pass) awaitsUnlistedServers(rollout *Rollout, failures []Failure) bool {
 	plan := findPlan(p.channel, rollout.Position)
+	isRestored := func(failure Failure) bool { return failure.Cause == restoredCause }
 	return plan != nil && rollout.LacksHistory && rollout.Result == ResultNone && rollout.HaltingCount == 0 && p.input.ListeningTime < LossTimeout &&
-		(len(failures) <= rollout.ToleratedCount || plan.MaxFailurePercent > 0)
+		(len(failures) <= rollout.ToleratedCount || plan.MaxFailurePercent > 0 || plan.RollsBack && slices.ContainsFunc(failures, isRestored))
 }
