@@ -213,7 +213,7 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 		entry.Cause, entry.RecordPosition = "the server went silent, and returned with an earlier or empty disk", p.fleet.Position
 	case !isRunning, entry.Phase == PhaseExcused, entry.Cause != "" && !entry.IsRetry:
 	case report.Fault != "" && report.FaultRecordPosition.Compare(entry.RecordPosition) >= 0 && report.FaultRecordPosition.Compare(rollout.HaltClearedPosition) >= 0 &&
-		entry.isMonitored() && rollout.Result != ResultSucceeded && !p.isTrusted(rollout):
+		entry.isMonitored() && (rollout.Result != ResultSucceeded || rollout.isHaltedBy(entry)) && !p.isTrusted(rollout):
 		entry.Cause, entry.RecordPosition, entry.IsRetry = truncateCause(report.Fault), report.FaultRecordPosition, false
 		entry.RevokedRetryPosition = record.Position{}
 	case report.Health == HealthUnhealthy && report.IsLoaded && !report.hasWrongVariant() && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isUnproven(rollout):
@@ -255,7 +255,7 @@ func (p *pass) applySuccess(rollout *Rollout, server *Server, entry Entry) Entry
 		return revokeGrant(entry)
 	case entry.Phase == PhaseObserved && (isHealthy && isProven || server.hasPassed(rollout.Position)):
 		entry.Phase, entry.IsExempt = PhaseConfirmed, false
-	case entry.Phase == PhaseObserved && hasSucceeded && entry.Cause != restoredCause:
+	case entry.Phase == PhaseObserved && hasSucceeded && entry.Cause != restoredCause && (entry.Cause == "" || !rollout.isHaltedBy(entry)):
 		entry.IsExempt = true
 	case entry.Phase == PhaseGranted && !p.canUseGrant(rollout, server):
 		return revokeGrant(entry)

@@ -138,12 +138,16 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 			rollout.setRackHalt(location, halt)
 		}
 	}
-	if isPlanned && plan != nil && p.exceedsPlanLimit(rollout, failures) || !isPlanned && p.exceedsFleetLimit(rollout, failures) ||
+	var causes []Failure
+	if isPlanned && plan != nil {
+		causes = p.listPlanHaltCauses(rollout, failures)
+	}
+	if len(causes) > 0 || !isPlanned && p.exceedsFleetLimit(rollout, failures) ||
 		rollout.Result == ResultSucceeded && rollout.keepsHalt(failures) {
 		rollout.Halt = halt
 	}
 	if rollout.Halt == HaltFailed && plan != nil && rollout.Result == ResultNone && rollout.HaltingCount == 0 {
-		p.markHalting(rollout, failures)
+		p.markHalting(rollout, causes)
 	}
 }
 
@@ -151,6 +155,9 @@ func (p *pass) applyHalt(rollout *Rollout, halt Halt, failures []Failure) {
 func (r *Rollout) keepsHalt(failures []Failure) bool {
 	return r.HaltingCount > 0 && countFunc(failures, func(failure Failure) bool { return failure.IsHalting }) >= r.HaltingCount
 }
+
+// isHaltedBy reports whether the failure of entry is one of those that have halted r.
+func (r *Rollout) isHaltedBy(entry Entry) bool { return r.HaltingCount > 0 && entry.IsHalting }
 
 // markHalting makes failures, and no others, those that have halted rollout.
 func (c Channel) markHalting(rollout *Rollout, failures []Failure) {
@@ -186,12 +193,12 @@ func (p *pass) exceedsFleetLimit(rollout *Rollout, failures []Failure) bool {
 	return maxCount > 0 && len(racks) >= max(maxCount, 2)
 }
 
-// exceedsPlanLimit reports whether failures are more than the plan of rollout tolerates, have halted it before, or are
-// most of its current step, or of the servers that this step adds to the earlier ones.
-func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
+// listPlanHaltCauses returns all failures if they are more than the plan of rollout tolerates, or have halted it before.
+// Otherwise it returns those that are most of its current step, or of the servers that this step adds to the earlier ones, or nil.
+func (p *pass) listPlanHaltCauses(rollout *Rollout, failures []Failure) []Failure {
 	plan := p.channel.GetPlan()
 	if len(failures) > rollout.ToleratedCount || rollout.keepsHalt(failures) {
-		return true
+		return failures
 	}
 	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.
 	// A departed server and its replacement count as one.
@@ -209,16 +216,22 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 			members[server.Name] = server.Member
 		}
 	}
-	hasMostlyFailed := func(isSelected func(topology.Member) bool) bool {
-		failedCount := countFunc(failures, func(failure Failure) bool { return isSelected(members[failure.NodeName]) })
-		if failedCount == 0 {
-			return false
+	listMajority := func(isSelected func(topology.Member) bool) []Failure {
+		selected := slices.DeleteFunc(slices.Clone(failures), func(failure Failure) bool { return !isSelected(members[failure.NodeName]) })
+		if len(selected) == 0 {
+			return nil
 		}
-		_, replacedCount := p.countDepartures(rollout, isSelected)
-		return 2*failedCount > countFunc(slices.Collect(maps.Values(members)), isSelected)-replacedCount
+		if _, replacedCount := p.countDepartures(rollout, isSelected); 2*len(selected) <= countFunc(slices.Collect(maps.Values(members)), isSelected)-replacedCount {
+			return nil
+		}
+		return selected
 	}
-	return hasMostlyFailed(func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) }) ||
-		rollout.Result == ResultNone && hasMostlyFailed(func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex })
+	if rollout.Result == ResultNone {
+		if causes := listMajority(func(member topology.Member) bool { return plan.FindStepIndex(member) == rollout.StepIndex }); causes != nil {
+			return causes
+		}
+	}
+	return listMajority(func(member topology.Member) bool { return plan.IsInStep(member, rollout.StepIndex) })
 }
 
 // hasLostActivation reports whether the server has activated the release of rollout without a failure, and has yet to repeat that after a loss of its disk.

@@ -192,7 +192,7 @@ func (p *pass) countMissingAddedServers(rollout *Rollout) int {
 }
 
 // countOffsetFailures returns how many of failedCount the selected servers offset that
-// have left without a replacement, as in exceedsPlanLimit. They offset no server that is down.
+// have left without a replacement, as in listPlanHaltCauses. They offset no server that is down.
 func (p *pass) countOffsetFailures(rollout *Rollout, failedCount int, isSelected func(topology.Member) bool) int {
 	if failedCount == 0 {
 		return 0
