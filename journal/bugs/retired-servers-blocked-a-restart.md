@@ -8,6 +8,6 @@
 
 **Fix.** Every origin and every witness suffice after a restart too, since a command now needs an origin or a witness. Under a record without voters, trackers with their own disks omit the nodes that have left. To drop departed voters was rejected: after a command during maintenance, commands would depend on the one server that had run.
 
-**Cost and limits.** A command is `unknown` while every origin and every witness is stopped. The omission of departed nodes needs [a stricter confirmation](snapshot-omitted-servers-that-had-returned.md).
+**Cost and limits.** A command is `unknown` while every origin and every witness is stopped. Until the first command that names voters, a tracker on a block snapshot can miss a command that only returned servers hold.
 
 **Tests.** `TestDepartedNodesAreAwaitedUntilACommandReplacesThemAsWitnesses`, `TestRecordWithoutVotersAwaitsNoDepartedServerOfAnIntactTracker`.

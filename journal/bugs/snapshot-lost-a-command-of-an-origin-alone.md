@@ -15,3 +15,5 @@ It makes no server continuous meanwhile, so a second restart proves nothing eith
 A snapshot of a virtual machine's memory, and a rollback of a mounted file system, keep the mount.
 
 **Tests.** `TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed`, `TestServersFinishAfterTheOriginIsLostAndEveryHostHasRebooted`, `TestRemountedDisksAcceptNoRecordUntilTheOriginAnswers`, `TestResumptionFindsEveryConfirmedRecord`.
+
+**Expected failure.** `TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince`: until a command has named voters, departed servers are not awaited. [No fix is known](snapshot-omitted-servers-that-had-returned.md) that lets a fleet with retired servers upgrade.

@@ -6,13 +6,10 @@
 
 **Cause.** It omitted the nodes that its disk listed as departed, but those still counted for a confirmation.
 
-**Fix.** A snapshot can list any set of nodes as departed, so no majority helps. Rows and columns do: until the first voters are confirmed, a record needs every origin or every server, and trackers on a new mount that omit departed nodes need one origin and one server.
-Both rules apply only to a record with witnesses and no voters, which the fifth version writes. Under any other record without voters, those trackers omit no node. Earlier versions know no departures.
-The first record with voters keeps its previous ones even if they are equal, since they show that the change may be unconfirmed.
+**Still open.** The same happens if a tracker of the fifth version has confirmed the command. The upgraded tracker then has the same disk and the same answers as in the upgrade of a fleet with two retired servers, so it must refuse both or accept both.
+To refuse both blocks even a rollback after such an upgrade, which is [the more likely case](retired-servers-blocked-a-restart.md). The fleet reports two histories when a holder returns. A snapshot from after an operator's first command is safe.
 
-**Rejected.** On paper: always awaiting departed nodes refuses even a rollback after the upgrade of a fleet with retired servers, while an `unknown` command still takes effect. Requiring the stricter confirmation in every fleet would burden one in which only publishers issue commands.
+**Failed.** Until the first voters were confirmed, a record needed every origin or every server, and trackers on a new mount one of each. That protected only the commands of upgraded trackers, and was reverted because it broke upgrades without any snapshot:
+[with ephemeral servers](upgrade-awaited-a-retired-origin.md), and [after the replacement of the trackers' disks](upgrade-rule-returned-on-new-disks.md).
 
-**Cost.** Between the upgrade and an operator's first confirmed command, a command is `unknown` while both an origin and a server are missing. After a new mount in that time, commands wait for an origin and a server, or for an ordinary quorum.
-A fleet whose record has neither voters nor witnesses awaits departed servers after a new mount, if they are half of all.
-
-**Tests.** `TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince`, `TestSnapshotFromBeforeTheFirstVotersFindsEveryConfirmedRecord`, `TestFirstCommandAfterAnUpgradeNeedsEveryOriginOrEveryServer`, `TestUpgradeAwaitsNoRetiredNode`, and with the fifth version's binary and a loop device `TestReturnedServersConfirmNoCommandThatASnapshotFromBeforeTheUpgradeWouldLose`.
+**Expected failures.** `TestSnapshotWithoutVotersAwaitsServersThatHaveReturnedSince`, and with the fifth version's binary and a loop device `TestReturnedServersConfirmNoCommandThatASnapshotFromBeforeTheUpgradeWouldLose`.

@@ -154,17 +154,16 @@ func (p Poll) CheckResumption(hasIntactDisks bool) error {
 			return fmt.Errorf("their disks were empty or restored, %w", err)
 		}
 		return nil
-	case p.canResumeWithoutOrigins(count), !count.areNamed && p.canResumeWithoutVoters(count):
+	case p.canResumeWithoutOrigins(count):
 		return nil
 	default:
-		return p.CheckQuorum()
+		return p.CheckOriginRecords()
 	}
 }
 
 // CheckOriginRecords is CheckResumption for intact disks that may be older snapshots, and so lack a record that an origin alone has confirmed.
 func (p Poll) CheckOriginRecords() error {
-	count := p.countAnswers()
-	if p.Newest.Voters.HasOnlyWitnesses() && count.hasBothRoles() && p.canResumeWithoutVoters(count) {
+	if count := p.countAnswers(); p.hasRecord() && !count.areNamed && p.canResumeWithoutVoters(count) {
 		return nil
 	}
 	return p.CheckQuorum()

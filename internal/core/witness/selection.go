@@ -116,12 +116,12 @@ func RestoreVoters(state *record.State, dropped record.Voters) {
 
 // ReplaceVoters gives voters to next, the state of a child of a record for which Copies.CanReplaceVoters is true.
 func ReplaceVoters(next *record.State, voters record.Voters) {
-	previous, isUpgrade := next.Voters, next.Voters.HasOnlyWitnesses()
+	previous := next.Voters
 	if previous.IsEmpty() { // Every known node has counted so far.
 		previous.OriginNames, previous.ServerNames = voters.OriginNames, voters.ServerNames
 		previous = omitUnlistedWitnesses(previous)
 	}
-	if next.Voters, next.PreviousVoters, next.VotersPosition = voters, previous, next.Position; previous.Equal(voters) && !isUpgrade { // See CheckUpgradeCopies.
+	if next.Voters, next.PreviousVoters, next.VotersPosition = voters, previous, next.Position; previous.Equal(voters) {
 		next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Position{}
 	}
 }

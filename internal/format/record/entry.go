@@ -15,9 +15,7 @@ type Entry struct {
 	ActionChannel string
 	IsProvisional bool
 	HasVoters     bool
-	// HasOnlyWitnesses is the result of that method of State.Voters.
-	HasOnlyWitnesses bool
-	EnvelopeSize     int
+	EnvelopeSize  int
 
 	groupID        uint64
 	revokedSerials []string
@@ -40,8 +38,7 @@ func newEntry(r *Record, verifier *Verifier) *Entry {
 	state := &r.State
 	entry := &Entry{
 		Position: state.Position, Digest: r.Digest, Action: state.Action, ActionChannel: state.ActionChannel, IsProvisional: r.IsProvisional(), EnvelopeSize: len(r.Envelope),
-		HasVoters: !state.Voters.IsEmpty(), HasOnlyWitnesses: state.Voters.HasOnlyWitnesses(),
-		groupID: state.Trackers.ID, revokedSerials: r.RevokedSerials, encoded: r.Envelope, verifier: verifier, decoded: weak.Make(r),
+		HasVoters: !state.Voters.IsEmpty(), groupID: state.Trackers.ID, revokedSerials: r.RevokedSerials, encoded: r.Envelope, verifier: verifier, decoded: weak.Make(r),
 	}
 	if state.ParentDigest != (Digest{}) {
 		entry.predecessors = []uint32{state.ParentDigest.getPrefix()}

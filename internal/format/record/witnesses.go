@@ -25,9 +25,6 @@ type Voters struct {
 // IsEmpty reports whether v names no origin or server, as in the first record of a fleet and in those of earlier versions.
 func (v Voters) IsEmpty() bool { return len(v.OriginNames)+len(v.ServerNames) == 0 }
 
-// HasOnlyWitnesses reports whether v is as the fifth version writes it.
-func (v Voters) HasOnlyWitnesses() bool { return v.IsEmpty() && len(v.WitnessNames) > 0 }
-
 // HasName reports whether v names an origin or a server called name.
 func (v Voters) HasName(name string) bool {
 	_, isOrigin := slices.BinarySearch(v.OriginNames, name)

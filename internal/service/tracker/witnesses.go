@@ -106,7 +106,7 @@ func (t *Tracker) hasReplacedVoters(state record.State) bool {
 	return state.PreviousVoters.IsEmpty() || t.confirmedVotersPosition == state.VotersPosition ||
 		t.buildCopies(state, func(_ *trackerpb.Member, known *node) (hasStored, hasExited bool) {
 			return t.hasStoredFrom(known, state.VotersPosition), false
-		}).CheckPreviousVoters() == nil && t.checkUpgradeCopies(state) == nil
+		}).CheckPreviousVoters() == nil
 }
 
 // hasStoredFrom reports whether a node has stored the committed record at position, or a later one. It requires t.mutex.
@@ -168,10 +168,7 @@ func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) e
 	for deadline := time.Now().Add(witnessTimeout); ; {
 		hasTimedOut := !time.Now().Before(deadline)
 		copies, nodeCount := t.countCopies(committed, state, probed, hasTimedOut)
-		t.mutex.Lock()
-		upgradeErr := t.checkUpgradeCopies(committed.State)
-		t.mutex.Unlock()
-		err := cmp.Or(copies.CheckDurable(), upgradeErr)
+		err := copies.CheckDurable()
 		// A recovery is the way out for a fleet whose servers are gone, so one node suffices for it.
 		if committed.State.Action == record.ActionRecoverGroup && !errors.Is(err, witness.ErrNoCopy) {
 			err = nil
