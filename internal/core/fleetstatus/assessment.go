@@ -25,8 +25,16 @@ type RecordedOutcome struct {
 // OutcomeFinder returns the RecordedOutcome of the rollout of a release.
 type OutcomeFinder func(*record.Release) RecordedOutcome
 
-// HasSucceeded reports whether the controller has recorded the success of the rollout. Outcome may still differ; see applySilenceAfterSuccess.
-func (r *Rollout) HasSucceeded() bool { return r.controlled.hasSucceeded() }
+// HasSucceeded reports whether the controller has recorded the success of the rollout, and has restored no halt that
+// precedes it. Outcome may still differ; see applySilenceAfterSuccess.
+func (r *Rollout) HasSucceeded() bool { return r.controlled.hasSucceeded() && !r.hasRestoredHalt() }
+
+// hasRestoredHalt reports whether emptied trackers have recorded a success without the servers whose failures halt the release.
+// A halt without a plan or a canary has no HaltingCount, so only the servers' results distinguish it from one that has followed a success.
+func (r *Rollout) hasRestoredHalt() bool {
+	state := r.controlled.state
+	return r.controlled.hasSucceeded() && r.HasHalt() && (state.HaltingCount > 0 || state.LacksHistory && !r.countResults().hasShare(minGoodShare))
+}
 
 // IsHalted reports whether failures stop the activation in any rack until an operator's command.
 func (r *Rollout) IsHalted() bool { return r.controlled.isHalted() }
@@ -68,7 +76,7 @@ func (r *Rollout) selectOutcome() Outcome {
 		return cmp.Or(r.silenceOutcome, OutcomeSucceeded)
 	case len(r.ListBlockingFailures()) > 0, r.Plan == nil && hasFailures(r.PhaseCounts):
 		return OutcomeFailed
-	case r.Plan != nil, observed == OutcomeSucceeded && r.IsControlled() && r.controlled.snapshot.HasLeader():
+	case r.Plan != nil, r.hasRestoredHalt(), observed == OutcomeSucceeded && r.IsControlled() && r.controlled.snapshot.HasLeader():
 		return OutcomeInProgress
 	default:
 		return observed
@@ -78,6 +86,11 @@ func (r *Rollout) selectOutcome() Outcome {
 // resultCounts divides the servers of a rollout by their results. It omits the cordoned ones
 // that have none, and those that download their first release, since they may have joined after its end.
 type resultCounts struct{ succeeded, failed, pending, unreachable int }
+
+// hasShare reports whether the release has run on minShare of the observed servers, and on more than are unreachable.
+func (c resultCounts) hasShare(minShare float64) bool {
+	return c.succeeded > c.unreachable && float64(c.succeeded) >= minShare*float64(c.succeeded+c.failed+c.pending)
+}
 
 func (r *Rollout) countResults() (counts resultCounts) {
 	for _, server := range r.Servers {
@@ -120,16 +133,13 @@ func (r *Rollout) hasSucceededExceptOnCanaries() bool {
 // isGood reports whether the active release is fit as the target of a rollback. A few broken servers do not discredit it.
 func (r *Rollout) isGood() bool {
 	counts, hasSucceeded := r.countResults(), r.HasSucceeded() || r.repeatsGoodRollout
-	hasShare := func(minShare float64) bool {
-		return counts.succeeded > counts.unreachable && float64(counts.succeeded) >= minShare*float64(counts.succeeded+counts.failed+counts.pending)
-	}
 	switch {
 	case r.Plan != nil, r.silenceOutcome != "", counts.failed > counts.succeeded && (!r.repeatsGoodRollout || counts.failed > counts.succeeded+counts.pending):
 		return false
 	case r.IsHalted(), counts.failed > 0 && r.PhaseCounts[PhaseSkipped] > 0 && !r.repeatsGoodRollout: // a halt may have stopped those canaries
-		return hasShare(minHaltedGoodShare) || hasSucceeded && hasShare(minGoodShare)
+		return counts.hasShare(minHaltedGoodShare) || hasSucceeded && counts.hasShare(minGoodShare)
 	default:
-		return hasSucceeded || r.hasSucceededExceptOnCanaries() || hasShare(minGoodShare)
+		return hasSucceeded || r.hasSucceededExceptOnCanaries() || counts.hasShare(minGoodShare)
 	}
 }
 

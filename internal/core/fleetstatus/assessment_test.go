@@ -28,6 +28,32 @@ func TestHaltThatACommandMayHaveEndedDoesNotCount(t *testing.T) {
 	require.False(t, snapshot.DescribeRollout(record.DefaultChannel, v2).IsHalted())
 }
 
+func TestRestoredHaltOutranksTheSuccessOfEmptiedTrackers(t *testing.T) {
+	for _, test := range []struct {
+		states         string
+		lacksHistory   bool
+		haltingCount   int
+		expectedTarget string
+	}{
+		{"sfhhh", true, 1, "v1"},
+		{"ssssssssfh", true, 1, "v1"},
+		{"sffhh", true, 0, "v1"},
+		{"sssssssssffh", true, 0, ""},
+		{"sffhh", false, 0, ""},
+	} {
+		snapshot := newFleetSnapshot(record.Channel{Active: v2, PastRollouts: []record.PastRollout{{Release: *v1, Outcome: "succeeded", IsGood: true}}}, test.states)
+		state := fixture.EditRollout(snapshot, v2)
+		state.Result, state.LacksHistory, state.HaltingCount = rollout.ResultSucceeded, test.lacksHistory, test.haltingCount
+		status, isRestored := snapshot.DescribeRollout(record.DefaultChannel, v2), test.expectedTarget != ""
+		require.Equal(t, isRestored, status.Outcome == fleetstatus.OutcomeFailed, test)
+		require.Equal(t, isRestored, len(status.ListBlockingFailures()) > 0, test)
+		deployment := snapshot.DescribeDeployment(nil, record.DefaultChannel, "v2", func(*record.Release) fleetstatus.RecordedOutcome {
+			return fleetstatus.RecordedOutcome{Outcome: fleetstatus.OutcomeSucceeded}
+		})
+		require.Equal(t, test.expectedTarget, deployment.RollbackTarget, test)
+	}
+}
+
 func TestFailureOnACanaryOfTheFixHasAReason(t *testing.T) {
 	server := fixture.NewServer("canary", fixture.WithSealed(v2), fixture.WithActive(v3, fleetstatus.HookSucceeded))
 	snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Staged: v3, Canaries: []record.Selector{{Server: "canary"}}}, server)
