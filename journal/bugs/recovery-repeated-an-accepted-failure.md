@@ -8,6 +8,8 @@
 
 **Fix.** The controller and `status` translate the position of a reported failure. The server stays blocked until `retry-hook`, and counts in its step as excused.
 
-**Cost and limits.** None. A server whose accepted failure is a health check, or that has activated a discarded release since, still repeats the hook like a healthy one.
+That alone missed three cases, which another tester found: a failed health check has no such position, the activation of a discarded release or of the moved fallback erases it, and a promotion ended the translation. So the moved rollout now also takes over each excused entry that had a cause, and a promotion continues that rollout.
 
-**Tests.** `TestRecoveryRepeatsNoFailedHookThatClearHaltHasAccepted` and `TestFailureAtAnEarlierPositionCountsForAMovedRelease`.
+**Cost.** Such a server keeps its earlier release until `retry-hook`, until it is healthy on the release, or until its disk is replaced. The entry is not in the servers' copies, so after the loss of the trackers' disks only a failure that the server still reports withholds the release.
+
+**Tests.** `TestRecoveryRepeatsNoFailedHookThatClearHaltHasAccepted`, `TestRecoveryRepeatsNoAcceptedFailureThatTheServerDoesNotReport`, `TestPromotionOfAMovedReleaseRepeatsNoAcceptedFailure`, `TestAcceptedFailureThatOnlyTheControllerKnowsIsCleared` and `TestFailureAtAnEarlierPositionCountsForAMovedRelease`.

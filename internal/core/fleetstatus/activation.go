@@ -114,6 +114,8 @@ func (c *controlledRelease) describeListedFailure(node *Node, entry rollout.Entr
 	case !isListed, c.isTolerated(failure) && (node.Phase != PhaseUnhealthy || failure.Cause == ""):
 		if node.Phase == PhaseUnhealthy && entry.Phase == rollout.PhaseExcused {
 			node.Phase = PhaseCleared
+		} else if !hasMovedOn && node.Source.IsReachable && c.state.AwaitsRetryAfterMove(c.channel, c.release, node.Source.Member, node.local.ToControllerReport()) {
+			node.State, node.Phase, node.Reason, node.waitReason = StateFailed, PhaseCleared, "the release has failed before clear-halt; run retry-hook", ""
 		}
 	case failure.Cause == "" && !isAbsent:
 	case failure.Cause == "" && failure.IsDefinite():

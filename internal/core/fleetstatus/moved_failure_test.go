@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -20,4 +21,13 @@ func TestFailureAtAnEarlierPositionCountsForAMovedRelease(t *testing.T) {
 		require.Equal(t, expected, node.Phase)
 		require.Equal(t, fleetstatus.StateFailed, node.State)
 	}
+}
+
+func TestAcceptedFailureThatOnlyTheControllerKnowsIsCleared(t *testing.T) {
+	moved := moveRelease(*v2, 2)
+	snapshot := fixture.NewSnapshot(record.Channel{Active: moved}, fixture.NewServer("a", runsV1, fixture.WithSealed(moved)))
+	fixture.EditRollout(snapshot, moved).Entries["a"] = rollout.Entry{Phase: rollout.PhaseExcused, RecordPosition: v2.Position}
+	node := snapshot.DescribeNode(&snapshot.Nodes[0], record.DefaultChannel, moved)
+	require.Equal(t, fleetstatus.PhaseCleared, node.Phase)
+	require.Equal(t, fleetstatus.StateFailed, node.State)
 }

@@ -98,6 +98,7 @@ func (p *pass) advanceChannel(previous Channel) {
 	p.restorePlan()
 	p.addHooklessCanaries()
 	p.applyClearHalt()
+	p.continueAcceptedFailures()
 	backups := p.restoreFailures()
 	p.continuePlanLimits()
 	for _, rollout := range p.Rollouts {

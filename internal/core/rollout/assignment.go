@@ -213,7 +213,8 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 		return BlockStep
 	case isRetryRequested(channel, member, effective):
 		return BlockNone
-	case effective.Cause != "", report.FailedPosition != release.Position && TranslateFailedPosition(channel, report.FailedPosition) == release.Position:
+	case effective.Cause != "", rollout.AwaitsRetryAfterMove(channel, release, member, report),
+		report.FailedPosition != release.Position && TranslateFailedPosition(channel, report.FailedPosition) == release.Position:
 		return BlockFailure
 	case report.RunningPosition == release.Position, rollout.Result == ResultSucceeded && report.RunningName == "":
 		return BlockNone

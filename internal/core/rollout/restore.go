@@ -148,10 +148,48 @@ func hasPassedMovedRelease(channel record.Channel, release *record.Release, memb
 	return rank != report.RunningPosition && (rank.Compare(release.Position) > 0 || rank == release.Position && !isRepeated)
 }
 
+// continuesRollout reports whether a recovery has moved release, and no command has started another rollout of it. A promotion starts none.
+func continuesRollout(release *record.Release) bool {
+	return release.IsMoved() || release.ContinuedPosition != record.Position{} && !release.IsRollback && release.SelectedPosition.Compare(release.Position) > 0
+}
+
+// isAcceptedFailure reports whether clear-halt has excused a failure of the server, and not only its silence.
+func (e Entry) isAcceptedFailure() bool {
+	return e.Phase == PhaseExcused && e.RecordPosition != record.Position{}
+}
+
+// continueAcceptedFailures gives the moved active and staged releases the accepted failures of their earlier positions.
+func (p *pass) continueAcceptedFailures() {
+	for _, release := range []*record.Release{p.channel.Active, p.channel.Staged} {
+		if release == nil || !continuesRollout(release) {
+			continue
+		}
+		moved, hasLaterEntry := p.FindRollout(release.Position), map[string]bool{}
+		for _, source := range p.listSources(moved)[1:] {
+			isContinued := source.Position == release.ContinuedPosition || p.channel.TranslatePosition(source.Position) == release.Position
+			for name, entry := range source.Entries {
+				if isContinued && entry.isAcceptedFailure() && moved.Entries[name].Phase <= PhaseUnknown && !hasLaterEntry[name] {
+					moved.Entries[name] = entry
+				}
+				hasLaterEntry[name] = hasLaterEntry[name] || entry.Phase > PhaseUnknown
+			}
+		}
+	}
+}
+
+// AwaitsRetryAfterMove reports whether only a retry-hook lets member activate the moved release, since clear-halt has accepted
+// its failure there. report may not show that failure: it has none for a health check, and a later activation erases it.
+func (r *Rollout) AwaitsRetryAfterMove(channel record.Channel, release *record.Release, member topology.Member, report Report) bool {
+	entry := r.GetEntry(member.Name)
+	hasRecovered := report.RunningName == release.Name && report.IsHealthy()
+	return entry.isAcceptedFailure() && continuesRollout(release) && channel.FindHookRetry(member).Compare(entry.RecordPosition) <= 0 &&
+		report.RunningName != "" && report.RunningPosition != release.Position && report.FailedPosition != release.Position && !hasRecovered
+}
+
 // TranslateFailedPosition returns failedPosition, or the position to which a recovery has moved its release.
 func TranslateFailedPosition(channel record.Channel, failedPosition record.Position) record.Position {
 	if rank := channel.TranslatePosition(failedPosition); rank != failedPosition {
-		if release := findRelease(channel, rank); release != nil && release.IsMoved() {
+		if release := findRelease(channel, rank); release != nil && continuesRollout(release) {
 			return rank
 		}
 	}
