@@ -6,8 +6,10 @@
 
 **Cause.** Nothing withdrew a failure that a lower epoch had restored.
 
-**Fix.** A higher epoch replaces the restored failures.
+**Fix.** A higher epoch replaces the restored failures. A lost server has no cause that could mark it as restored, so its silence halted a good plan indefinitely, as another tester found. Its entry now has `is_restored_silence`.
 
-**Limits.** A rollback that the outdated copy has started meanwhile is final, and a lost server that it has restored counts until it returns or is cordoned.
+**Cost.** One new field in the state of the controller. A leader of an earlier version drops it, and that silence then counts until the server returns or is cordoned.
 
-**Test.** `TestNewerCopyEndsTheHaltOfAnOutdatedOne`.
+**Limits.** A rollback that the outdated copy has started meanwhile is final.
+
+**Tests.** `TestNewerCopyEndsTheHaltOfAnOutdatedOne` and `TestNewerCopyEndsTheSilenceOfAnOutdatedOne`.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 // haltPlan deploys v2 until its hook has failed on r0-0, and then repairs that hook.
@@ -106,10 +108,7 @@ func TestNewServerEndsNoHaltOfServersThatAreCutOff(t *testing.T) {
 				startRollout(w)
 				w.runFor(time.Minute)
 				failedNames := w.listFailedNames("v2")
-				clear(w.defects)
-				hideFromTrackers(w.servers...)
-				w.restartTrackers(make([]trackerDisk, len(w.trackers)))
-				w.addServer("r0", 9, nil)
+				w.replaceFleetByNewServer()
 				require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"), "the trackers know of no other server")
 				w.runFor(rollout.LossTimeout)
 				w.forgetAttempts()
@@ -129,6 +128,126 @@ func TestNewServerEndsNoHaltOfServersThatAreCutOff(t *testing.T) {
 			})
 		}
 	}
+}
+
+// replaceFleetByNewServer empties the trackers, which then hear only the returned server.
+func (w *world) replaceFleetByNewServer() *server {
+	clear(w.defects)
+	hideFromTrackers(w.servers...)
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	return w.addServer("r0", 9, nil)
+}
+
+// newWorldWithObservedRelease is newWorld with a controller that starts before the publication of v1, and so has its history.
+func newWorldWithObservedRelease(t *testing.T, rackSizes ...int) *world {
+	t.Helper()
+	w := newWorldWithoutRelease(t, 1, nil, rackSizes...)
+	w.waitUntil("the controller", func() bool { return w.getController().Version > 0 })
+	w.requireCommit(record.ActionPublish, w.publishRelease("v1"))
+	w.requireSuccess("v1")
+	return w
+}
+
+// requireRestoredHalt starts earlierServers, and requires that the failure of r0-0 withholds v2 from them.
+func (w *world) requireRestoredHalt(earlierServers []*server) {
+	w.t.Helper()
+	w.forgetAttempts()
+	for _, each := range earlierServers {
+		each.startProcess()
+	}
+	w.runFor(quiescenceTime)
+	require.Empty(w.t, w.listAttemptedNames("v2"))
+	require.True(w.t, w.findRollout("v2").IsHalted())
+	require.Equal(w.t, []string{"r0-0"}, w.listFailedNames("v2"))
+}
+
+func TestPromotionOnANewServerErasesNoFailureOfACanary(t *testing.T) {
+	for _, action := range []record.Action{record.ActionActivate, record.ActionDeploy} {
+		for _, restartsTrackers := range []bool{false, true} {
+			t.Run(fmt.Sprint(action, " restart: ", restartsTrackers), func(t *testing.T) {
+				w := newWorldWithObservedRelease(t, 4)
+				w.defects["v2"] = defect{kind: defectFailsHook}
+				w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: "r0-0"}))
+				w.runFor(time.Minute)
+				added := w.replaceFleetByNewServer()
+				w.waitUntil("v1 on the new server", func() bool { return added.servedName == "v1" })
+				w.requireCommit(action, map[record.Action]func(*edit){
+					record.ActionActivate: w.promoteStaged, record.ActionDeploy: w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: time.Second}),
+				}[action])
+				w.requireSuccess("v2")
+				if w.runFor(2 * rollout.LossTimeout); restartsTrackers {
+					w.restartTrackers(w.backUpTrackers())
+					w.runFor(20 * time.Second)
+				}
+				w.requireRestoredHalt(w.servers[:4])
+				w.requireCommit(record.ActionRetryHook, retryHooks)
+				w.requireSuccess("v2")
+			})
+		}
+	}
+}
+
+// deployAboveLostHalt halts v2, lets it succeed on a new server of emptied trackers, and then starts a plan of v3 that halts repeatedly.
+func (w *world) deployAboveLostHalt() {
+	w.haltPlan()
+	w.replaceFleetByNewServer()
+	w.requireSuccess("v2")
+	w.defects["v3"] = defect{kind: defectFailsHook}
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v3", record.Plan{Steps: []record.Step{{{Server: "r0-9"}}}, BakeDuration: time.Hour}))
+	for range 4 { // Each ended failure raises the epoch.
+		w.waitUntil("the halt", func() bool { return w.findRollout("v3").IsHalted() })
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-9"))
+		w.runFor(time.Second)
+		w.requireCommit(record.ActionCordon, w.cordonServers())
+	}
+}
+
+func TestLaterPlanOfEmptiedTrackersEndsNoHaltOfItsFallback(t *testing.T) {
+	w := newWorldWithObservedRelease(t, 4)
+	w.deployAboveLostHalt()
+	w.requireRestoredHalt(w.servers[:4])
+}
+
+func TestLaterPlanEndsNoHaltOfTrackersThatLackedAHistoryThemselves(t *testing.T) {
+	w := newWorld(t, 1, nil, 4)
+	require.True(t, w.findRollout("v1").LacksHistory)
+	w.deployAboveLostHalt()
+	w.forgetAttempts()
+	for _, each := range w.servers[:4] {
+		each.startProcess()
+	}
+	w.runFor(quiescenceTime)
+	knownissue.ExpectFailure(t, "the epoch of emptied trackers overtakes that of the copies, and the halted release spreads", len(w.listAttemptedNames("v2")) > 0)
+}
+
+func TestNewerCopyEndsTheSilenceOfAnOutdatedOne(t *testing.T) {
+	w := newWorld(t, 1, nil, 3, 1)
+	w.makeEphemeral(defaultExpireAfter)
+	outdated := w.servers[3]
+	w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: time.Hour}))
+	w.waitUntil("the first hook", func() bool { return len(w.attempts["v2"]) == 1 })
+	silent := w.findServer(w.listAttemptedNames("v2")[0])
+	silent.side = 1
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.runFor(2 * time.Second)
+	hideFromTrackers(outdated)
+	silent.side = 0
+	w.waitUntil("the bake", func() bool { return w.findRollout("v2").IsBaking })
+	silent.stopProcess()
+	w.runFor(5 * time.Second)
+	hideFromTrackers(w.servers[:3]...)
+	w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+	outdated.startProcess()
+	w.runFor(20 * time.Second)
+	require.Equal(t, []string{silent.config.Self.Name}, w.listFailedNames("v2"))
+	for _, each := range w.servers[:3] {
+		if each != silent {
+			each.startProcess()
+		}
+	}
+	w.runFor(quiescenceTime)
+	require.False(t, w.findRollout("v2").HasHalt())
+	require.Empty(t, w.listFailedNames("v2"))
 }
 
 func TestNewerCopyEndsTheHaltOfAnOutdatedOne(t *testing.T) {

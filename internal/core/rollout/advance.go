@@ -93,6 +93,7 @@ func (p *pass) advanceChannel(previous Channel) {
 		p.addRollout(active.Position, active.Name).LacksHistory = true
 		p.UnobservedPosition = p.Rollouts[len(p.Rollouts)-1].Position
 	}
+	p.markUnobservedPromotion()
 	p.updateToleratedCount()
 	p.continueSuccess()
 	p.restorePlan()

@@ -19,6 +19,8 @@ const (
 	// minIntactEpoch is the first epoch of trackers that have started the active rollout themselves. Emptied trackers count from 0
 	// until they receive a copy, so what they decide meanwhile supersedes none.
 	minIntactEpoch = 1 << 32
+	// minPartialEpoch replaces it while the channel still permits a release whose rollout LacksHistory, since a copy may halt that.
+	minPartialEpoch = 1 << 31
 	// restoredCause replaces the Entry.Cause that a FailureBackup omits.
 	restoredCause = "failed before the trackers lost their state"
 )
@@ -82,11 +84,23 @@ func (p *pass) updateFailureBackup(previous []*trackerpb.FailureBackup) {
 	if slices.ContainsFunc(previous, func(backup *trackerpb.FailureBackup) bool { return !isBackupSuperseded(backup, next) }) {
 		next.Epoch++
 	}
-	if active := p.channel.Active; len(next.GetRollouts()) > 0 && active != nil && active.Position.Compare(p.UnobservedPosition) > 0 {
-		next.Epoch = max(next.GetEpoch(), minIntactEpoch)
+	if len(next.GetRollouts()) > 0 {
+		next.Epoch = max(next.GetEpoch(), p.getMinEpoch())
 	}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(next) // Its strings come from valid messages.
 	p.FailureBackup = FailureBackup(encoded)
+}
+
+// getMinEpoch ranks the backup by how much of the history of the permitted releases the trackers have observed.
+func (p *pass) getMinEpoch() uint64 {
+	switch active := p.channel.Active; {
+	case active == nil || active.Position.Compare(p.UnobservedPosition) <= 0:
+		return 0
+	case slices.ContainsFunc(listReleases(p.channel), func(release *record.Release) bool { return p.FindRollout(release.Position).LacksHistory }):
+		return minPartialEpoch
+	default:
+		return minIntactEpoch
+	}
 }
 
 // backUpSuccess adds the success of rollout to backup, unless nothing could halt it, as in a fleet without hooks. One that previous has stays.
@@ -134,7 +148,7 @@ func (p *pass) backUpFailures(backup *trackerpb.FailureBackup, rollout *Rollout,
 	halting := slices.DeleteFunc(slices.Clone(failures), func(failure Failure) bool { return !failure.IsHalting })
 	for _, failure := range append(halting, slices.DeleteFunc(failures, func(failure Failure) bool { return failure.IsHalting })...) {
 		entry := encodeEntry(failure.NodeName, failure.Entry)
-		if failure.Cause != "" {
+		if entry.IsRestoredSilence = false; failure.Cause != "" {
 			entry.Cause = "-"
 		}
 		if len(encoded.GetEntries()) == maxCount || proto.Size(backup)+proto.Size(encoded)+proto.Size(entry)+maxOverhead > MaxFailureBackupSize {

@@ -28,7 +28,7 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 	}
 	if backups[0].GetEpoch() > own.GetEpoch() { // What an outdated copy has restored stands only if these have it too.
 		for _, rollout := range p.Rollouts {
-			maps.DeleteFunc(rollout.Entries, func(_ string, entry Entry) bool { return entry.Cause == restoredCause })
+			maps.DeleteFunc(rollout.Entries, func(_ string, entry Entry) bool { return entry.isRestored() })
 		}
 	}
 	for _, backup := range backups {
@@ -40,6 +40,11 @@ func (p *pass) restoreFailures() []*trackerpb.FailureBackup {
 	}
 	p.renameRollouts()
 	return backups
+}
+
+// isRestored reports whether only a FailureBackup shows the failure of e.
+func (e Entry) isRestored() bool {
+	return e.Cause == restoredCause || e.IsRestoredSilence && e.Presence == PresenceLost && e.Cause == ""
 }
 
 // restoreRollout applies one rollout of a copy that knows the clear-halt at haltClearedPosition.
@@ -70,9 +75,9 @@ func (p *pass) predatesCluster(rollout *Rollout) bool {
 func (p *pass) addReplacedRollout(encoded *trackerpb.RolloutChange) *Rollout {
 	position, name := record.DecodePosition(encoded.GetPosition()), encoded.GetReleaseName()
 	successors := slices.DeleteFunc(slices.Clone(p.Rollouts), func(other *Rollout) bool {
-		return other.Position.Compare(position) <= 0 || !p.predatesCluster(other)
+		return other.Position.Compare(position) <= 0 || !p.predatesCluster(other) || p.isUnobservedPromotion(other)
 	})
-	isLost := len(successors) > 0 || position.Compare(p.UnobservedPosition) < 0
+	isLost := len(successors) > 0 || position.Compare(p.UnobservedPosition) <= 0
 	if !isLost || name == "" || len(encoded.GetEntries()) == 0 || slices.ContainsFunc(successors, func(other *Rollout) bool { return other.ReleaseName == name }) {
 		return nil
 	}
@@ -111,16 +116,17 @@ func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange
 
 func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange) {
 	p.restoreReachedStep(rollout, int(encoded.GetStepIndex()))
-	hasOwnHalt := rollout.keepsHalt(p.listFailures(p.fleet, p.name, rollout))
+	halted := cmp.Or(p.findUnobservedSuccess(rollout), rollout)
+	hasOwnHalt := halted.keepsHalt(p.listFailures(p.fleet, p.name, halted))
 	var halting []Failure
 	for _, encodedEntry := range encoded.GetEntries() {
 		name, entry := encodedEntry.GetNodeName(), decodeEntry(encodedEntry)
 		// After a success, only the mark halts the fleet for a canary.
-		if entry.IsHalting && encoded.GetHaltingCount() > 0 || entry.IsCanary && rollout.Result == ResultSucceeded && findPlan(p.channel, rollout.Position) == nil {
+		if entry.IsHalting && encoded.GetHaltingCount() > 0 || entry.IsCanary && halted.Result == ResultSucceeded && findPlan(p.channel, rollout.Position) == nil {
 			halting = append(halting, Failure{NodeName: name})
 		}
-		entry.IsHalting = false
-		if entry.Presence != PresenceLost || entry.Cause != "" {
+		entry.IsHalting, entry.IsRestoredSilence = false, entry.Presence == PresenceLost && entry.Cause == ""
+		if !entry.IsRestoredSilence {
 			if entry.Cause = restoredCause; entry.Phase == PhaseGranted && !entry.IsRetry {
 				entry = revokeGrant(entry)
 			}
@@ -130,7 +136,7 @@ func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange
 		}
 	}
 	if !hasOwnHalt && len(halting) > 0 {
-		p.markHalting(rollout, halting)
+		p.markHalting(halted, halting)
 	}
 }
 

@@ -148,7 +148,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 		entry.Presence = PresenceReporting
 		return revokeGrant(entry)
 	case server.IsReachable, !entry.isMonitored():
-		entry.Presence = PresenceReporting
+		entry.Presence, entry.IsRestoredSilence = PresenceReporting, false
 	case server.HasDeparted && entry.Phase == PhaseObserved:
 		entry.Presence, entry.HadRelease = PresenceDeparted, false
 	case server.isAbsent() && p.isObservedUnderCordon(server.Name, entry):

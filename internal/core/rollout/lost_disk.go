@@ -57,6 +57,32 @@ func (p *pass) canResumeLostGrant(rollout *Rollout, server *Server) bool {
 		p.computeSlotCount(rollout, server.Location)
 }
 
+// markUnobservedPromotion sets LacksHistory if the active release was staged when the trackers lost their disks,
+// and they have received no FailureBackup since, so that the failure of a canary may be unknown.
+func (p *pass) markUnobservedPromotion() {
+	if p.channel.Active == nil || p.FailureBackup.decode().GetEpoch() >= minIntactEpoch {
+		return
+	}
+	rollout := p.FindRollout(p.channel.Active.Position)
+	rollout.LacksHistory = rollout.LacksHistory || rollout.Result == ResultNone && !p.channel.Active.IsMoved() &&
+		slices.ContainsFunc(p.listSources(rollout), func(source *Rollout) bool { return source.Position == p.UnobservedPosition && !source.LacksHistory })
+}
+
+// isUnobservedPromotion reports whether markUnobservedPromotion has marked rollout, and that has another position than the staged release.
+func (p *pass) isUnobservedPromotion(rollout *Rollout) bool {
+	return rollout.LacksHistory && rollout.Position.Compare(p.UnobservedPosition) > 0
+}
+
+// findUnobservedSuccess returns the successful isUnobservedPromotion that inherits the failures of source, or nil.
+func (p *pass) findUnobservedSuccess(source *Rollout) *Rollout {
+	for _, heir := range p.Rollouts {
+		if heir.Result == ResultSucceeded && p.isUnobservedPromotion(heir) && slices.Contains(p.listSources(heir)[1:], source) {
+			return heir
+		}
+	}
+	return nil
+}
+
 // awaitsEarlierServer reports whether emptied trackers have heard only new servers, while those with the FailureBackup may yet reconnect.
 func (p *pass) awaitsEarlierServer(rollout *Rollout) bool {
 	return rollout.LacksHistory && p.input.ListeningTime < LossTimeout && len(rollout.Entries) > 0 &&
@@ -67,7 +93,6 @@ func (p *pass) awaitsEarlierServer(rollout *Rollout) bool {
 // or of one whose newer FailureBackup ends a restored failure that has not halted the plan.
 func (p *pass) awaitsUnlistedServers(rollout *Rollout, failures []Failure) bool {
 	plan := findPlan(p.channel, rollout.Position)
-	isRestored := func(failure Failure) bool { return failure.Cause == restoredCause }
 	return plan != nil && rollout.LacksHistory && rollout.Result == ResultNone && rollout.HaltingCount == 0 && p.input.ListeningTime < LossTimeout &&
-		(len(failures) <= rollout.ToleratedCount || plan.MaxFailurePercent > 0 || plan.RollsBack && slices.ContainsFunc(failures, isRestored))
+		(len(failures) <= rollout.ToleratedCount || plan.MaxFailurePercent > 0 || plan.RollsBack && slices.ContainsFunc(failures, Failure.isRestored))
 }

@@ -81,6 +81,8 @@ type Entry struct {
 	ReplacementCount int
 	// IsHalting is set if the failure is one of Rollout.HaltingCount. It has no meaning while that is 0.
 	IsHalting bool
+	// IsRestoredSilence is set if a FailureBackup has supplied PresenceLost without a Cause, until the server reports.
+	IsRestoredSilence bool
 	// HasLostDisk is set in PhaseUnknown if the server has reported an empty disk to a rollout that LacksHistory.
 	HasLostDisk bool
 	// Labels lets a removed server count in its step. It is empty once the server can fail no plan.
@@ -167,6 +169,7 @@ type Rollout struct {
 	// PredatesController is set if agents that predate the controller can read a record with the release.
 	PredatesController bool
 	// LacksHistory is set if a cluster has started without a state of the rollout, as after the loss of the trackers' disks.
+	// The promotion of a staged release without a state has it too.
 	LacksHistory bool
 	// Entries, by node name, omits the servers that need no grant, and those that have since loaded a later release.
 	Entries map[string]Entry
