@@ -35,6 +35,7 @@ type content struct {
 	startedAt     time.Time // of the download
 	progressAt    time.Time
 	suppliedAt    time.Time     // when a rack peer last sent bytes of it or could have, or else startedAt
+	offeredAt     time.Time     // when a remote source last had a missing piece
 	pieceInterval time.Duration // moving average of the time between two pieces
 }
 
@@ -254,10 +255,18 @@ func (n *Node) ExplainStall(now time.Time, id ContentID) string {
 	if now.Sub(c.progressAt) < n.computeCapDelay(c) {
 		return "waiting for its turn under the bandwidth cap"
 	}
-	if slices.Contains(n.availableContents, uint64(id)) || n.hasWorkingNeighbor(c) {
+	if (slices.Contains(n.availableContents, uint64(id)) && !n.isCutOffFromHolders(c)) || n.hasWorkingNeighbor(c) {
 		return "waiting for its turn behind other transfers"
 	}
 	return fmt.Sprintf("no reachable peer holds the %d missing pieces", c.missingCount)
+}
+
+// isCutOffFromHolders reports whether a neighbor fails, and a whole direct import since the last progress of c found no holder.
+// The scheduler grants no lease for the pieces of a rack peer, so it cannot see that this node reaches no other supplier.
+func (n *Node) isCutOffFromHolders(c *content) bool {
+	searchedAt := n.direct.previousActivatedAt
+	return searchedAt.After(c.progressAt) && searchedAt.After(c.offeredAt) &&
+		slices.ContainsFunc(n.neighbors, func(r *neighbor) bool { return r.failureCount > 0 || n.isUnreachableNeighbor(r) })
 }
 
 // computeCapDelay returns the longest time between two pieces of c that the operator's caps

@@ -39,6 +39,8 @@ type directImport struct {
 	sources  []*remoteSource
 	// provenNames are the members of other racks whose last piece arrived within maxNeighborLatency. The latest is last.
 	provenNames []string
+	// activatedAt is the start of the latest direct import, and previousActivatedAt that of the latest that has ended.
+	activatedAt, previousActivatedAt time.Time
 
 	periodStartedAt           time.Time
 	regularBytes, directBytes float64
@@ -82,6 +84,7 @@ func (d *directImport) resetIfInactive() {
 func (n *Node) deactivateDirectImport() {
 	d := &n.direct
 	d.isActive, d.trial, d.retryAt = false, trial{}, n.now.Add(d.backoff)
+	d.previousActivatedAt = d.activatedAt
 	if n.now.Sub(d.slowSince) > minTransitDelay && !n.isStalled() {
 		d.slowSince, d.slowBytes = n.now, 0
 	}
@@ -156,6 +159,7 @@ func (n *Node) checkDirectImport() {
 	hasRecovered := d.regularBytes > minDirectGain*d.baselineRate*n.Tuning.ProgressTimeout.Seconds()
 	if !d.trialAt.IsZero() && !n.now.Before(d.trialAt) && !hasRecovered {
 		d.isActive, d.trialAt, d.baselineRate = true, time.Time{}, max(d.baselineRate, d.competingRate)
+		d.activatedAt = n.now
 		d.backoff = min(max(trialBackoffFactor*d.backoff, n.Tuning.ProgressTimeout), maxTrialBackoff)
 		d.trial = trial{isRunning: true, firstByteAt: n.now, sampledAt: n.now, allowsTransit: n.isStalled()}
 		d.startPeriod(n.now)

@@ -69,8 +69,10 @@ func (n *Node) sampleRemotePieces(source *remoteSource) {
 	}
 	sample := map[*content]*bitset.BitSet{}
 	for _, c := range n.downloads {
-		if holding := source.findHolding(c); holding != nil && holding.IsIncomplete() && !c.Pieces.IsSuperSet(holding.Pieces) {
-			sample[c], source.usedAt = holding.Pieces.Clone(), n.now.Add(regularSupplyDelay)
+		if holding := source.findHolding(c); holding != nil && !c.Pieces.IsSuperSet(holding.Pieces) {
+			if c.offeredAt = n.now; holding.IsIncomplete() {
+				sample[c], source.usedAt = holding.Pieces.Clone(), n.now.Add(regularSupplyDelay)
+			}
 		}
 	}
 	source.samples, source.sampledAt = [2]map[*content]*bitset.BitSet{source.samples[1], sample}, n.now

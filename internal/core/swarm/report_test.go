@@ -112,3 +112,30 @@ func TestStallUnderACapNamesTheCapUntilItCannotBeTheCause(t *testing.T) {
 	require.Contains(t, n.node.ExplainStall(n.now.Add(5*time.Second), testContent), "bandwidth cap")
 	require.Contains(t, n.node.ExplainStall(n.now.Add(time.Minute), testContent), "no reachable peer")
 }
+
+// The scheduler grants no lease for the pieces that a rack peer holds, and so never sees that the origin is unreachable too.
+func TestStallWithoutAReachableHolderIsNoQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		answeringPeer, expected string
+	}{
+		"no holder answers":    {"", "no reachable peer"},
+		"the origin answers":   {"a-origin", "behind other transfers"},
+		"the neighbor answers": {"a1-x", "behind other transfers"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startDownload("a1-x", "a2-scheduler", "a-origin")
+			n.deliverEvent(LimitsChanged{Limits: Limits{RackIngressBitsPerSecond: 1 << 30}}) // A direct fetch then needs a permit.
+			for range 600 {
+				n.receiveDirective("a2-scheduler", &swarmpb.Directive{AvailableContents: []uint64{uint64(testContent)}, HasMemberCaps: true})
+				n.advanceTime(100 * time.Millisecond)
+				switch test.answeringPeer {
+				case "a-origin":
+					n.receiveHave(test.answeringPeer, 5)
+				case "a1-x":
+					n.receiveHave(test.answeringPeer)
+				}
+			}
+			require.Contains(t, n.node.ExplainStall(n.now, testContent), test.expected)
+		})
+	}
+}
