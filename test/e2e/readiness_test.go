@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +77,43 @@ func TestWaitRefusesTheVariantOfEarlierLabels(t *testing.T) {
 	agent.restartWithLabels("gpu=a100")
 	agent.WaitForStderr("node started")
 	Run(t, "wait", "--data-dir", agent.DataDirectory, "--timeout", "100ms").RequireFailure(t, 3, "for the server's labels")
+}
+
+func TestWaitFollowsTheDamageOfAReleaseThatAnUnsubscribedChannelShares(t *testing.T) {
+	t.Parallel()
+	for name, isDamagedFirst := range map[string]bool{"damage before unsubscribing": true, "damage after unsubscribing": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet, source := StartFleet(t, 1, "--channel", "default,asr"), WriteRelease(t, 1, smallSize)
+			agent := fleet.Agents[0]
+			fleet.MustRun("publish", source, "--name", "v1", "--wait")
+			fleet.MustRun("publish", source, "--name", "v1", "--channel", "asr", "--wait")
+			fleet.Origins[0].Stop()
+			runWait := func(channel, timeout string) Result {
+				return Run(t, "wait", "--data-dir", agent.DataDirectory, "--channel", channel, "--timeout", timeout)
+			}
+			unsubscribe := func() {
+				agent.Stop()
+				agent.Args[slices.Index(agent.Args, "default,asr")] = "default"
+				agent.Start()
+				agent.WaitForStderr("node started")
+			}
+			if !isDamagedFirst {
+				unsubscribe()
+			}
+			path := filepath.Join(agent.DataDirectory, "current", "model.bin")
+			require.NoError(t, os.Chmod(path, 0o644))
+			require.NoError(t, os.WriteFile(path, make([]byte, smallSize), 0o644))
+			for _, channel := range []string{"default", "asr"} {
+				WaitUntil(t, "wait blocks on channel "+channel, func() bool { return strings.Contains(runWait(channel, "100ms").Stderr, "incomplete") })
+			}
+			if isDamagedFirst {
+				unsubscribe()
+			}
+			fleet.Origins[0].Start()
+			runWait("default", "1m").RequireSuccess(t)
+			runWait("asr", "20s").RequireSuccess(t)
+			requireSameTree(t, source, filepath.Join(agent.DataDirectory, "channels/asr/current"))
+		})
+	}
 }

@@ -45,9 +45,8 @@ func (s *Store) CheckActiveComplete(channel string) error {
 // UpdateIncompleteMark tells ResolveActive whether the active release of channel lacks pieces. It changes
 // nothing while that release is closed, and uses the disk only after a change. The next call repeats a failed write.
 func (s *Store) UpdateIncompleteMark(channel string) {
-	marks := &s.incompleteMarks
-	marks.mutex.Lock()
-	defer marks.mutex.Unlock()
+	s.incompleteMarks.mutex.Lock()
+	defer s.incompleteMarks.mutex.Unlock()
 	s.mutex.Lock()
 	id := s.activated[channel]
 	_, isIncomplete := s.lostReleases[channel]
@@ -59,6 +58,26 @@ func (s *Store) UpdateIncompleteMark(channel string) {
 		}
 		isIncomplete = !r.isComplete()
 	}
+	s.storeIncompleteMarkLocked(channel, isIncomplete)
+}
+
+// UpdateUnsubscribedMarks is UpdateIncompleteMark for the other channels, whose release is open if a subscribed channel has it too.
+// That release may be closed at any time, after which nothing removes a mark. So only damage sets one, and a pending check does not.
+func (s *Store) UpdateUnsubscribedMarks(isSubscribed func(channel string) bool) {
+	s.incompleteMarks.mutex.Lock()
+	defer s.incompleteMarks.mutex.Unlock()
+	for channel, id := range s.listActivated() {
+		if r := s.getOpenRelease(id); r != nil && !isSubscribed(channel) {
+			if isComplete := r.isComplete(); isComplete || r.GetDamagedPieceCount() > 0 {
+				s.storeIncompleteMarkLocked(channel, !isComplete)
+			}
+		}
+	}
+}
+
+// storeIncompleteMarkLocked requires the mutex of incompleteMarks.
+func (s *Store) storeIncompleteMarkLocked(channel string, isIncomplete bool) {
+	marks := &s.incompleteMarks
 	if isMarked, isKnown := marks.isMarked[channel]; isKnown && isMarked == isIncomplete {
 		return
 	}

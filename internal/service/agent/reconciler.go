@@ -111,4 +111,5 @@ func (r *reconciler) publishPlan(next *plan) {
 		channel.switcher.plan.Store(channel)
 		channel.switcher.activator.Wake()
 	}
+	r.store.UpdateUnsubscribedMarks(func(channel string) bool { return r.switchers[channel] != nil })
 }
