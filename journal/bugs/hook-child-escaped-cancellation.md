@@ -16,3 +16,5 @@
 
 **Second fix.** A later tester, a model, set a finite hard `RLIMIT_LOCKS`. The marker did not fit, and a child under `setsid env -i` outlived its killed agent. The marker now goes into `RLIMIT_RSS` in that case, or else into `RLIMIT_RTTIME`. A marker below the finite limit was rejected on paper: it would collide with those of earlier runs, whose services must be spared.
 The cost is two more system calls for each process in a search. Tests: `TestProcessWithAFiniteLockLimitGetsItsMarker`, `TestSupervisorKillsTheDescendantsOfAnInterruptedHook`.
+
+**Open.** If all three limits are finite, no limit is left that Linux does not enforce and that holds a 62-bit marker. `TestOrphanOfAHookIsFoundIfEveryMarkerLimitIsFinite` is an expected failure. A cgroup or a subreaper for each hook would cover it; [the options](../hook-processes.md#options) give their costs.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/support/wakeup"
+	"rackswarm/test/knownissue"
 )
 
 // newHookInput returns an input whose release path, $2, is a new directory.
@@ -106,6 +107,27 @@ func TestProcessWithAFiniteLockLimitGetsItsMarker(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []int{command.Process.Pid}, processIDs)
 	}
+}
+
+func TestOrphanOfAHookIsFoundIfEveryMarkerLimitIsFinite(t *testing.T) {
+	directory := t.TempDir()
+	// The orphan holds the lock until the test's directory is removed.
+	command := exec.CommandContext(t.Context(), "/bin/sh", "-c", `read -r line; `+
+		`setsid env -i flock lock sh -c 'touch started; while test -e started; do sleep 0.1; done' >/dev/null 2>&1 &`)
+	processes := hookProcesses{id: directory}
+	command.Dir, command.Env = directory, append(os.Environ(), hookIDVariable+"="+processes.id)
+	gate, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	setFiniteLimits(t, command.Process.Pid, markerResources)
+	_ = processes.markProcess(command.Process.Pid) // A hook runs without a marker too.
+	require.NoError(t, gate.Close())
+	require.NoError(t, command.Wait())
+	waitForFile(t, filepath.Join(directory, "started"))
+
+	require.NoError(t, processes.killAll(t.Context(), time.Minute))
+	knownissue.ExpectFailure(t, "if RLIMIT_LOCKS, RLIMIT_RSS and RLIMIT_RTTIME are all finite, a process that has left its session, "+
+		"environment and parent outlives its cancelled hook", isLocked(t, filepath.Join(directory, "lock")))
 }
 
 func setFiniteLimits(t *testing.T, processID int, resources []int) {
