@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -127,4 +128,34 @@ func TestPullRefusesAMountThatIgnoresModes(t *testing.T) {
 	publishSequence(t, fleet, 1, 1, smallSize)
 	fleet.Run("pull", "v1", "--output-dir", directory).RequireFailure(t, 1, "does not store file modes")
 	require.NoDirExists(t, filepath.Join(directory, ".rackswarm-pull"))
+}
+
+func TestPullRefusesAReleaseThatContainsItsWorkDirectory(t *testing.T) {
+	t.Parallel()
+	fleet, output := StartFleet(t, 0), t.TempDir()
+	source := WriteFiles(t, map[string][]byte{".rackswarm-pull/file": []byte("data"), "model.bin": []byte("weights")})
+	fleet.MustRun("publish", source, "--name", "v1")
+	for _, directory := range []string{source, output} {
+		fleet.Run("pull", "v1", "--output-dir", directory).RequireFailure(t, 1, "--exclude .rackswarm-pull")
+	}
+	require.FileExists(t, filepath.Join(source, ".rackswarm-pull/file"))
+
+	fleet.MustRun("publish", source, "--name", "v2", "--exclude", ".rackswarm-pull")
+	fleet.MustRun("pull", "v2", "--output-dir", output)
+}
+
+func TestPullSaysThatATrackerWithoutAMajorityMayLackTheRelease(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	stopped := fleet.StartTracker()
+	fleet.StartOrigin("ams")
+	fleet.WaitUntilRegistered()
+	for _, tracker := range fleet.Trackers {
+		tracker.WaitForStderr("tracker started")
+	}
+	publishSequence(t, fleet, 1, 1, smallSize)
+	stopped.Stop()
+	WaitUntil(t, "the other tracker knows that it cannot commit", func() bool { return strings.Contains(fleet.Run("releases").Stderr, "may be stale") })
+	fleet.Run("pull", "v2", "--output-dir", t.TempDir()).RequireFailure(t, 1, "may be stale")
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
@@ -89,6 +90,13 @@ func (o *outputDirectory) checkModesAreStored() error {
 }
 
 func isIgnoredEntry(name string) bool { return name == workDirectoryName || name == "lost+found" }
+
+// containsWorkDirectory reports whether described has workDirectoryName at its top level.
+func containsWorkDirectory(described *manifest.Manifest) bool {
+	isInWorkDirectory := func(path string) bool { return strings.HasPrefix(path+"/", workDirectoryName+"/") }
+	return slices.ContainsFunc(described.EmptyDirectories, isInWorkDirectory) ||
+		slices.ContainsFunc(described.Files, func(file manifest.File) bool { return isInWorkDirectory(file.Path) })
+}
 
 // verifyFiles returns an error unless the directory holds exactly the release described.
 func (o *outputDirectory) verifyFiles(ctx context.Context, described *manifest.Manifest) error {

@@ -5,6 +5,7 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -75,7 +76,7 @@ func pullRelease(ctx context.Context, config Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	release, err := findRelease(ctx, dialer, trackers, head.Newest.GetState(), config.Channel, config.ReleaseName)
+	release, err := findRelease(ctx, dialer, trackers, head, config.Channel, config.ReleaseName)
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +96,9 @@ func pullRelease(ctx context.Context, config Config) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("fetch the manifest of release %q: %w", release.Name, err)
 	}
+	if containsWorkDirectory(described) {
+		return nil, fmt.Errorf("release %q contains %q, the name of the work directory of a pull; publish it with --exclude %s", release.Name, workDirectoryName, workDirectoryName)
+	}
 	if output.hasFiles {
 		err = output.verifyFiles(ctx, described)
 	} else {
@@ -110,7 +114,8 @@ func pullRelease(ctx context.Context, config Config) (*Result, error) {
 }
 
 // findRelease returns the committed release called name, from the newest record, the trackers' history, or the nodes that retain it.
-func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *trackerclient.Client, state record.State, channel, name string) (*record.Release, error) {
+func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *trackerclient.Client, head *trackerclient.Head, channel, name string) (*record.Release, error) {
+	state := head.Newest.GetState()
 	newest := state.GetChannel(channel)
 	if release := newest.FindCommittedRelease(name); release != nil {
 		return release, nil
@@ -133,5 +138,9 @@ func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *tracke
 	for _, release := range newest.Recent {
 		names = append(names, release.Name)
 	}
-	return nil, fmt.Errorf("unknown release %q: the recent releases of channel %q are %q", name, channel, names)
+	err = fmt.Errorf("unknown release %q: the recent releases of channel %q are %q", name, channel, names)
+	if problem := cmp.Or(head.GroupProblem, snapshot.Group.Problem); problem != "" {
+		err = fmt.Errorf("%w; that list may be stale: %s", err, problem)
+	}
+	return nil, err
 }
