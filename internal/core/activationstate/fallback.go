@@ -70,12 +70,22 @@ func (v *View) setFallback(fallback Release, position record.Position) {
 
 // updateSkippedPosition applies a Failure after which the server keeps a withdrawn release. It precedes the commands that erase Failure.
 func (v *View) updateSkippedPosition() {
+	if v.mayHaveLeftLastGood() {
+		v.SkippedPosition = record.Position{}
+		return
+	}
 	kept, failedPosition := cmp.Or(v.Fallback, v.Current), v.Failure.ReleasePosition
 	isFailed := func(rollback *record.Release) bool { return rollback.Position == failedPosition }
 	isWithdrawn := kept.Position.Compare(v.SkippedPosition) < 0 || slices.ContainsFunc(v.listRollbacks(), isFailed)
 	if kept != (Release{}) && kept.Position.Compare(failedPosition) < 0 && isWithdrawn {
 		v.SkippedPosition = getMaxPosition(v.SkippedPosition, failedPosition)
 	}
+}
+
+// mayHaveLeftLastGood reports whether a release after LastGood has succeeded here without a trace on the disk, or may have.
+func (v *View) mayHaveLeftLastGood() bool {
+	isLater := func(position record.Position) bool { return position.Compare(v.LastGood.Position) > 0 }
+	return isLater(v.inputs.Assignment.LoadedPosition) || v.IsRestored && isLater(v.inputs.Assignment.UnobservedPosition) && !v.hasOperatorConsent()
 }
 
 // replaceWithdrawnFallback selects Fallback again before a revert. A plan's rollback may start after the attempt for Current, and yet precede its position.

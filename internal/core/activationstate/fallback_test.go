@@ -158,3 +158,31 @@ func TestFailedRevertToAMissedRollbackReturnsToTheLastGoodRelease(t *testing.T) 
 	s.retryHooks()
 	require.Equal(t, []string{"switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
 }
+
+func TestOutdatedDiskSkipsNoRollbackThatHasSucceededSince(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRestored, hasLoaded, isUnobserved bool
+		expectedName                        string
+	}{
+		"backup":                        {isRestored: true, hasLoaded: true, expectedName: "v1"},
+		"block snapshot":                {hasLoaded: true, expectedName: "v1"},
+		"backup and emptied trackers":   {isRestored: true, isUnobserved: true, expectedName: "v1"},
+		"backup without a later change": {isRestored: true, expectedName: "v2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newServerAfterFailedRollback(t)
+			if test.hasLoaded {
+				s.inputs.Assignment.BlockedPositions, s.inputs.Assignment.LoadedPosition = nil, s.channel.Active.Position
+			}
+			if test.isUnobserved {
+				s.inputs.Assignment.BlockedPositions, s.inputs.Assignment.UnobservedPosition = nil, s.channel.Active.Position
+			}
+			if test.isRestored {
+				s.restoreBackup(s.Machine)
+			}
+			s.publishRelease("v4")
+			s.failingActions = []string{"load v4"}
+			require.Equal(t, []string{"switch v4", "load v4", "switch " + test.expectedName, "load " + test.expectedName}, s.runActions())
+		})
+	}
+}
