@@ -146,3 +146,19 @@ func TestExecutableHasASpareFileOnlyIfItCannotBeRereadOtherwise(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareFileYieldsItsSpaceToTheCopyForARepair(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	store := openStore(t, mountFileSystem(t, "-o", "loop,data=journal", createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
+	denyDeviceAccess(t, store.directory)
+	const programSize = 8 * mebibyte
+	active := installRelease(t, store, newFixture(content{"program.sh": append([]byte(elf.ELFMAG), make([]byte, programSize)...)}))
+	require.NoError(t, active.checkSpaceForCopy(0, false))
+	require.True(t, active.hasSpareFile(0), "the copy fits beside it")
+	fillFileSystem(t, store, programSize/2)
+	require.ErrorIs(t, active.checkSpaceForCopy(0, true), unix.ENOSPC, "a reread uses the spare file itself")
+	require.NoError(t, active.beginReplacement(0))
+	require.False(t, active.hasSpareFile(0))
+}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/core/retention"
 )
 
 // This file replaces a file that cannot be changed in place: that of another user, a running
@@ -39,18 +41,33 @@ func (r *Release) renameCopy(file int, copyPath string) error {
 	return errors.Join(err, s.disk.syncPath(filepath.Dir(path)))
 }
 
+// checkSpaceForCopy removes the spare files if the copy then fits. A reread, which has mayUseReserve, keeps them if it can use one.
 func (r *Release) checkSpaceForCopy(file int, mayUseReserve bool) error {
-	status := r.store.volume.ReadStatus()
-	availableBytes := status.GetAvailable().Bytes
-	if r.store.isActivated(r.id) {
-		availableBytes = status.Free.Bytes
-	} else if mayUseReserve {
-		availableBytes = max(availableBytes, status.Free.Bytes/2)
+	size, availableBytes := r.getFileSize(file), r.measureSpaceForCopy(mayUseReserve, retention.Space{})
+	if size > availableBytes && (!mayUseReserve || !r.hasSpareFile(file)) {
+		if spare := r.store.measureSpareFiles(); size <= r.measureSpaceForCopy(mayUseReserve, spare) {
+			_ = r.store.removeSpareFiles(r.ctx, spare) // The next measurement shows what it has freed.
+			availableBytes = r.measureSpaceForCopy(mayUseReserve, retention.Space{})
+		}
 	}
-	if r.getFileSize(file) > availableBytes {
-		return fmt.Errorf("a copy of %s needs %d bytes, %d available: %w", r.getFinalPath(file), r.getFileSize(file), availableBytes, unix.ENOSPC)
+	if size > availableBytes {
+		return fmt.Errorf("a copy of %s needs %d bytes, %d available: %w", r.getFinalPath(file), size, availableBytes, unix.ENOSPC)
 	}
 	return nil
+}
+
+// measureSpaceForCopy returns the bytes that a copy may take once freed is free too.
+func (r *Release) measureSpaceForCopy(mayUseReserve bool, freed retention.Space) int64 {
+	status := r.store.volume.ReadStatus()
+	status.Free = status.Free.Add(freed)
+	switch {
+	case r.store.isActivated(r.id):
+		return status.Free.Bytes
+	case mayUseReserve:
+		return max(status.GetAvailable().Bytes, status.Free.Bytes/2)
+	default:
+		return status.GetAvailable().Bytes
+	}
 }
 
 func (r *Release) listWrittenExtents(file int) (extents []int32) {

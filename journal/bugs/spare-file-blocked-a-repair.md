@@ -1,0 +1,13 @@
+# A spare file blocked the repair of a running executable
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** On ext4 with `data=journal`, a damaged executable that ran stayed under `current` with `disk is full`, although its unused spare file had the space for the copy.
+
+**Cause.** [Spare files](running-executable-blocked-rollback.md) yielded only to a reservation, and a copy reserves nothing. That fix introduced the bug.
+
+**Fix.** The check before any copy removes the spare files if the copy then fits. A reread that can use its own spare file keeps them.
+
+**Cost.** A repair on a nearly full disk removes the spare files of rollback releases too, as a download does.
+
+**Test.** `TestSpareFileYieldsItsSpaceToTheCopyForARepair`.
