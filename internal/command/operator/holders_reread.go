@@ -74,18 +74,19 @@ func (r *rollbackRereads) checkVerified(channel *channelEdit, contents []*record
 }
 
 // verifyRollbackCopies makes one holder of each of rereads.pending, which belong to the release called name, reread and pin it.
-// It fails unless a holder confirms an intact copy.
-func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, rereads *rollbackRereads, leases holderLeases) error {
+// It fails unless a holder confirms an intact copy of each for which isStillNeeded then holds.
+func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, rereads *rollbackRereads, leases holderLeases, isStillNeeded func(*record.Release) bool) error {
 	defer o.progress.showStatus(func() string {
 		return fmt.Sprintf("Waiting for a holder to reread release %q (--skip-rehash omits this)", name)
 	})()
 	snapshot := o.fetchCurrentSnapshot(ctx, func(*fleetstatus.Snapshot) bool { return true }) // If it is nil, findIntactCopy waits for one.
 	for _, content := range rereads.pending {
 		wait := &holderWait{channel: o.channel, release: content, position: rereads.position, snapshot: snapshot}
-		if err := o.findIntactCopy(ctx, wait, leases.getLease(o.dialer, content.Variant)); err != nil {
+		if err := o.findIntactCopy(ctx, wait, leases.getLease(o.dialer, content.Variant)); err == nil {
+			rereads.isVerified[content.ManifestDigest] = true
+		} else if isStillNeeded(content) {
 			return addVariantName(content.Variant, err)
 		}
-		rereads.isVerified[content.ManifestDigest] = true
 	}
 	// A long reread must not let the rollback replace a fix that was published after it.
 	if time.Since(rereads.startTime) > commandTimeout {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"rackswarm/internal/format/record"
@@ -29,16 +30,20 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		}
 	}()
 	var rereads rollbackRereads
+	var release *record.Release
 	var contents []*record.Release
+	// The search for a holder may outlast the last server of a variant, which the rollback then no longer needs.
+	isStillNeeded := func(content *record.Release) bool {
+		return slices.ContainsFunc(o.listNeededContents(ctx, release), func(needed *record.Release) bool { return needed.Variant == content.Variant })
+	}
 	heldPositions := map[string]map[string]record.Position{} // by variant, once a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
-	edit := func(channel *channelEdit) error {
+	edit := func(channel *channelEdit) (err error) {
 		if isNeeded, err := checkNeeded(channel); !isNeeded {
 			channel.next.Action = record.ActionConfirm
 			return err
 		}
-		release, err := o.findReleaseIn(ctx, channel.Channel, name)
-		if err != nil {
+		if release, err = o.findReleaseIn(ctx, channel.Channel, name); err != nil {
 			return err
 		}
 		contents = o.listContentsToCheck(ctx, channel.Channel, release, contents)
@@ -56,7 +61,11 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 			}
 			if err := o.checkHeld(ctx, content, positions, lease); err != nil {
 				lease.holders = nil // extendHistory repeats a refused change, which must not skip the check.
-				return addVariantName(content.Variant, err)
+				if isStillNeeded(content) {
+					return addVariantName(content.Variant, err)
+				}
+				contents = slices.DeleteFunc(slices.Clone(contents), func(other *record.Release) bool { return other == content })
+				continue
 			}
 			heldPositions[content.Variant] = positions
 		}
@@ -65,7 +74,8 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	}
 	committed, err := o.changeRollout(ctx, edit)
 	for errors.Is(err, errDeferred) {
-		if err = o.verifyRollbackCopies(ctx, name, &rereads, leases); err == nil {
+		if err = o.verifyRollbackCopies(ctx, name, &rereads, leases, isStillNeeded); err == nil {
+			contents = nil // Servers may have left or returned during the reread.
 			committed, err = o.changeRollout(ctx, edit)
 		}
 	}
