@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/witness"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/support/wakeup"
 )
@@ -28,6 +29,8 @@ const (
 	// Without peers that collect answers too, the first answers would otherwise expire before the last arrive.
 	voterIncrementRoundCount = 3
 	maxVotersPerRound        = 8
+	// collectionPeriod is the time in which a peer asks every voter on behalf of others.
+	collectionPeriod = gossipInterval * record.MaxVoterCount / maxVotersPerRound
 )
 
 // isolationDetector decides activationstate.Inputs.IsIsolated.
@@ -37,7 +40,7 @@ type isolationDetector struct {
 	hasSilentMajority func() bool
 	// lostAt is when the agent last had the controller, or nil while it has it.
 	lostAt atomic.Pointer[time.Time]
-	// verifiedAt is the latest argument of checkSwitch, or nil.
+	// verifiedAt is the latest argument of requestAnswersSince, or nil.
 	verifiedAt atomic.Pointer[time.Time]
 	// isNeeded is set while a switch depends on the result.
 	isNeeded atomic.Bool
@@ -64,12 +67,16 @@ func (d *isolationDetector) checkIsolation(hasController, hasPendingSwitch bool)
 	return isNeeded && !d.hasEnoughAnswers(d.buildPoll(maxAnswerAge, nil))
 }
 
-// checkSwitch reports whether the answers permit the switch to a release that has been verified since verifiedAt. It requests those that are missing.
-func (d *isolationDetector) checkSwitch(verifiedAt time.Time) (isConfirmed bool) {
+// requestAnswersSince makes run collect the answers that hasAnswersSince needs.
+func (d *isolationDetector) requestAnswersSince(verifiedAt time.Time) {
 	for latest := d.verifiedAt.Load(); latest == nil || latest.Before(verifiedAt); latest = d.verifiedAt.Load() {
 		d.verifiedAt.CompareAndSwap(latest, &verifiedAt)
 		d.wake.Notify()
 	}
+}
+
+// hasAnswersSince reports whether the answers permit the switch to a release that has been verified since verifiedAt.
+func (d *isolationDetector) hasAnswersSince(verifiedAt time.Time) bool {
 	return d.hasEnoughAnswers(d.buildPoll(maxAnswerAge, &verifiedAt))
 }
 
@@ -113,16 +120,20 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	exchanges.Go(func() { d.collectRequestedAnswers(ctx) })
+	var responders responderTracker
 	for d.wake.Wait(ctx) {
 		for roundCount := 0; d.isNeeded.Load() && ctx.Err() == nil; roundCount++ {
 			targets := d.selectTargets(roundCount)
 			if len(targets) == 0 {
 				roundCount = -1
+			} else {
+				targets = responders.addSoleResponder(targets)
 			}
 			for _, peer := range targets {
 				needsMoreAnswers := roundCount > 0
 				exchanges.Go(func() {
 					if d.requestAnswer(ctx, peer, needsMoreAnswers) {
+						responders.last.Store(&peer)
 						onChange()
 					}
 				})
@@ -137,6 +148,23 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 			onChange()
 		}
 	}
+}
+
+// responderTracker finds the only peer that a server can reach. Random rounds would ask it too seldom for recent answers.
+type responderTracker struct {
+	last         atomic.Pointer[topology.Member] // that has answered
+	previousName string                          // of last, at the start of the previous round
+}
+
+// addSoleResponder must be called once for each round. It adds the last responder to targets, unless that has changed in the previous round.
+func (r *responderTracker) addSoleResponder(targets []topology.Member) []topology.Member {
+	if last := r.last.Load(); last != nil {
+		if last.Name == r.previousName && !slices.Contains(targets, *last) {
+			targets = append(targets, *last)
+		}
+		r.previousName = last.Name
+	}
+	return targets
 }
 
 // selectTargets returns the peers of the round that follows roundCount others. Some have answered already, and relay the answers of others.
@@ -154,27 +182,41 @@ func (d *isolationDetector) selectTargets(roundCount int) []topology.Member {
 	return slices.Concat(voters, samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, divideRandomly(sampleSize, len(rackPeers)+1)))
 }
 
-// collectRequestedAnswers asks other racks and the origins on behalf of the peers that reach too few voters themselves. It returns when ctx ends.
+// collectRequestedAnswers asks other racks and the voters on behalf of the peers that reach too few of those themselves. It returns when ctx ends.
 func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
+	roundCount, lastRoundAt := 0, time.Time{}
 	for d.gossip.answersRequested.Wait(ctx) {
 		if d.isNeeded.Load() && len(d.selectTargets(0)) > 0 {
 			continue // run asks them.
 		}
-		rackPeers, targets := d.gossip.peers.listPeers()
-		origins := slices.DeleteFunc(slices.Concat(rackPeers, targets), func(peer topology.Member) bool {
-			return !peer.IsOrigin || time.Since(d.gossip.merged.findAnswer(peer.Name).answeredAt) < gossipInterval
-		})
-		if targets = slices.DeleteFunc(targets, func(peer topology.Member) bool { return peer.IsOrigin }); len(targets) >= smallFleetSize {
-			targets = samplePeers(targets, 1)
+		if roundCount++; time.Since(lastRoundAt) > collectionPeriod {
+			roundCount = 0
 		}
-		targets = append(targets, origins...) // A quorum of the voters needs each.
-		for _, peer := range targets {
+		lastRoundAt = time.Now()
+		for _, peer := range d.selectCollectionTargets(roundCount) {
 			exchanges.Go(func() { d.requestAnswer(ctx, peer, false) })
 		}
 		wakeup.Sleep(ctx, gossipInterval)
 	}
+}
+
+// selectCollectionTargets returns the peers of the round of collectRequestedAnswers that directly follows roundCount others.
+func (d *isolationDetector) selectCollectionTargets(roundCount int) []topology.Member {
+	rackPeers, targets := d.gossip.peers.listPeers()
+	poll := d.buildPoll(collectionPeriod, nil)
+	// The origins and the witnesses are the smallest quorum.
+	voters := slices.DeleteFunc(slices.Concat(rackPeers, targets), func(peer topology.Member) bool {
+		return !peer.IsOrigin && !slices.Contains(poll.Newest.Voters.WitnessNames, peer.Name) || time.Since(d.gossip.merged.findAnswer(peer.Name).answeredAt) < gossipInterval
+	})
+	if poll.CheckQuorum() != nil {
+		voters = append(voters, samplePeers(d.gossip.listAwaitedPeers(poll), min(2*roundCount, maxVotersPerRound))...)
+	}
+	if targets = slices.DeleteFunc(targets, func(peer topology.Member) bool { return peer.IsOrigin }); len(targets) >= smallFleetSize {
+		targets = samplePeers(targets, 1)
+	}
+	return listDistinct(append(targets, voters...))
 }
 
 func (d *isolationDetector) requestAnswer(ctx context.Context, peer topology.Member, needsMoreAnswers bool) (hasAnswered bool) {

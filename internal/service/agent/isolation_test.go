@@ -216,16 +216,17 @@ func TestServerWithoutTheLeaderNoticesASecondPartition(t *testing.T) {
 
 			isCut.Store(true)
 			verifiedAt := time.Now()
+			detector.requestAnswersSince(verifiedAt)
 			for range 2 {
-				require.Equal(t, !areTrackersSilent, detector.checkSwitch(verifiedAt), "only silent trackers may have committed a rollback")
+				require.Equal(t, !areTrackersSilent, detector.hasAnswersSince(verifiedAt), "only silent trackers may have committed a rollback")
 				time.Sleep(gossipTimeout)
 			}
 			isCut.Store(false)
 			time.Sleep(2 * fastRoundInterval)
-			require.True(t, detector.checkSwitch(verifiedAt))
-			detector.checkSwitch(time.Now())
+			require.True(t, detector.hasAnswersSince(verifiedAt))
+			detector.requestAnswersSince(time.Now())
 			synctest.Wait()
-			require.True(t, detector.checkSwitch(time.Now()), "the requests await no round")
+			require.True(t, detector.hasAnswersSince(time.Now()), "the requests await no round")
 		})
 	}
 }

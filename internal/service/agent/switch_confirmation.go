@@ -6,8 +6,14 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// maxConfirmationAge is how long a switchConfirmation serves after its first use, if the switch has not started.
-const maxConfirmationAge = time.Second
+const (
+	// maxConfirmationAge is how long a confirmation serves after its first use, if the switch has not started.
+	maxConfirmationAge = time.Second
+	// firstMaxAnswerDelay bounds the age of the evidence for a switch. Each request that is answered too
+	// late multiplies the bound by answerDelayFactor, so that slow trackers or peers confirm a later one.
+	firstMaxAnswerDelay = 5 * time.Second
+	answerDelayFactor   = 3
+)
 
 // ledgerConfirmer is the part of trackerclient.Session that confirms the ledger on request.
 type ledgerConfirmer interface {
@@ -16,35 +22,49 @@ type ledgerConfirmer interface {
 	IsConfirmationOverdue() bool
 }
 
-// switchConfirmation delays a switch without a grant until the trackers' leader has confirmed the ledger, after the release
-// was verified. A stream stays open for seconds behind a partition, and a rollback may be committed in that time.
+// confirmationRequest delays a switch without a grant until the ledger has been confirmed recently, and after the release was verified.
+type confirmationRequest struct {
+	position       record.Position // of the release
+	sentAt         time.Time       // zero before the first request
+	maxAnswerDelay time.Duration
+	usedAt         time.Time // zero until it is answered in time
+}
+
+// checkAnswer reports whether the switch to the verified release at position may start. It calls sendRequest
+// for each request that this needs. isConfirmedSince reports whether the ledger was current at its argument, or later.
+func (r *confirmationRequest) checkAnswer(position record.Position, now time.Time, sendRequest func(), isConfirmedSince func(time.Time) bool) (isConfirmed bool) {
+	if r.sentAt.IsZero() || r.position != position || !r.usedAt.IsZero() && now.Sub(r.usedAt) > maxConfirmationAge {
+		*r = confirmationRequest{position: position, sentAt: now, maxAnswerDelay: firstMaxAnswerDelay}
+		sendRequest()
+	}
+	switch {
+	case !r.usedAt.IsZero(), !isConfirmedSince(r.sentAt):
+	case now.Sub(r.sentAt) <= r.maxAnswerDelay, isConfirmedSince(now.Add(-r.maxAnswerDelay)):
+		r.usedAt = now
+	default: // A rollback may have been committed since the oldest answer.
+		r.sentAt, r.maxAnswerDelay = now, answerDelayFactor*r.maxAnswerDelay
+		sendRequest()
+	}
+	return !r.usedAt.IsZero()
+}
+
+// switchConfirmation asks the trackers' leader. A stream stays open for seconds behind a partition, and a rollback may be committed in that time.
 type switchConfirmation struct {
-	position record.Position // of the release
-	number   uint64          // of the request, or 0
-	usedAt   time.Time       // zero until it is answered
+	request confirmationRequest
+	number  uint64 // of the last request
 }
 
-// checkSwitch reports whether the switch to the verified release at position may start. It makes the request that this needs.
+// checkSwitch is confirmationRequest.checkAnswer.
 func (c *switchConfirmation) checkSwitch(confirmer ledgerConfirmer, position record.Position, now time.Time) (isConfirmed bool) {
-	if c.number == 0 || c.position != position || !c.usedAt.IsZero() && now.Sub(c.usedAt) > maxConfirmationAge {
-		*c = switchConfirmation{position: position, number: confirmer.RequestConfirmation()}
-	}
-	if c.usedAt.IsZero() && confirmer.IsConfirmed(c.number) {
-		c.usedAt = now
-	}
-	return !c.usedAt.IsZero()
+	return c.request.checkAnswer(position, now, func() { c.number = confirmer.RequestConfirmation() }, func(since time.Time) bool {
+		return !c.request.sentAt.Before(since) && confirmer.IsConfirmed(c.number)
+	})
 }
 
-// peerConfirmation replaces switchConfirmation while the agent has no leader.
-type peerConfirmation struct {
-	position   record.Position // of the release
-	verifiedAt time.Time
-}
+// peerConfirmation replaces switchConfirmation while the agent has no leader, or its answer is overdue.
+type peerConfirmation struct{ request confirmationRequest }
 
-// checkSwitch reports whether the switch to the verified release at position may start.
+// checkSwitch is confirmationRequest.checkAnswer.
 func (c *peerConfirmation) checkSwitch(detector *isolationDetector, position record.Position, now time.Time) (isConfirmed bool) {
-	if c.position != position {
-		*c = peerConfirmation{position: position, verifiedAt: now}
-	}
-	return detector.checkSwitch(c.verifiedAt)
+	return c.request.checkAnswer(position, now, func() { detector.requestAnswersSince(now) }, detector.hasAnswersSince)
 }

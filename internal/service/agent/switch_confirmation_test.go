@@ -3,22 +3,28 @@ package agent
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 // fakeConfirmer answers each request at once, unless isCutOff is set.
 type fakeConfirmer struct {
 	isCutOff, isOverdue atomic.Bool
 	requestCount        atomic.Uint64
+	checkCount          atomic.Uint64 // of IsConfirmed
 }
 
 func (c *fakeConfirmer) RequestConfirmation() uint64 { return c.requestCount.Add(1) }
 
-func (c *fakeConfirmer) IsConfirmed(uint64) bool { return !c.isCutOff.Load() }
+func (c *fakeConfirmer) IsConfirmed(uint64) bool {
+	c.checkCount.Add(1)
+	return !c.isCutOff.Load()
+}
 
 func (c *fakeConfirmer) IsConfirmationOverdue() bool { return c.isOverdue.Load() }
 
@@ -35,12 +41,81 @@ func TestServerThatHasYetToNoticeAPartitionIsIsolated(t *testing.T) {
 	a.waitUntil("the server has asked the leader, or has switched", func() bool {
 		return a.leader.requestCount.Load() > requestCount || a.getChannelReport(channel).ActiveRelease == "v2"
 	})
-	a.applyRecord(channel, a.state.Channels[channel])
+	// The activator publishes each decision before it prepares the next.
+	for range 2 {
+		checkCount := a.leader.checkCount.Load()
+		a.applyRecord(channel, a.state.Channels[channel])
+		a.waitUntil("the server has decided again, or has switched", func() bool {
+			a.applyAssignments()
+			return a.leader.checkCount.Load() > checkCount || a.getChannelReport(channel).ActiveRelease == "v2"
+		})
+	}
+	require.Zero(t, a.role.(*agentRole).plan.Load().channels[0].switcher.activator.GetMachine().Attempt)
 	require.Equal(t, "v1", a.getChannelReport(channel).ActiveRelease)
 
 	a.leader.isCutOff.Store(false)
 	a.applyAssignments()
 	a.waitUntilActive(channel, "v2")
+}
+
+func TestOverdueRequestToTheLeaderIsNotReplaced(t *testing.T) {
+	const channel = record.DefaultChannel
+	a := startTestAgent(t, map[string]string{channel: ""})
+	a.catchUp()
+	a.publishRelease(channel, "v1")
+	a.leader.isCutOff.Store(true)
+	// Without these, the server would be its own quorum.
+	a.state.Voters.ServerNames, a.state.Trackers = []string{"silent"}, record.TrackerGroup{ID: 1, Addresses: []string{"127.0.0.1:1"}}
+	expectedCount := a.leader.requestCount.Load() + 1
+	a.applyRecord(channel, record.Channel{Active: a.nameRelease("v2")})
+	a.supplyRelease("v2")
+	a.waitUntil("the server has asked the leader", func() bool { return a.leader.requestCount.Load() == expectedCount })
+	a.leader.isOverdue.Store(true)
+	a.applyAssignments()
+	a.waitUntil("the server has asked its peers", func() bool { return a.role.(*agentRole).isolation.verifiedAt.Load() != nil })
+
+	a.leader.isCutOff.Store(false)
+	a.leader.isOverdue.Store(false)
+	a.applyAssignments()
+	a.waitUntilActive(channel, "v2")
+	require.Equal(t, expectedCount, a.leader.requestCount.Load(), "a slow leader would answer every new request late too")
+}
+
+func TestAnswersFromBothSidesOfAPartitionConfirmNoSwitch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 5, 1, fakeSession{})
+		var reachableRack atomic.Value
+		reachableRack.Store("r1")
+		network.isCut = func(_, to topology.Location) bool {
+			return reachableRack.Load() != "" && reachableRack.Load() != to.Rack
+		}
+		for name, node := range network.nodes {
+			network.giveRecord(name, 1)
+			close(node.recordConfirmed)
+		}
+		detector := newIsolationDetector(network.nodes["r0:0"], func() bool { return true })
+		network.goroutines.Go(func() { detector.run(t.Context(), func() {}) })
+		require.True(t, detector.checkIsolation(false, true))
+
+		var confirmation peerConfirmation
+		require.False(t, waitForPeerConfirmation(detector, &confirmation, 10*time.Second))
+		reachableRack.Store("none")
+		require.False(t, waitForPeerConfirmation(detector, &confirmation, 20*time.Second))
+		reachableRack.Store("r2")
+		require.False(t, waitForPeerConfirmation(detector, &confirmation, 20*time.Second), "r1 may have confirmed a rollback since its answer")
+		reachableRack.Store("")
+		require.True(t, waitForPeerConfirmation(detector, &confirmation, 2*gossipInterval))
+	})
+}
+
+// waitForPeerConfirmation reports whether the peers confirm a switch within timeout.
+func waitForPeerConfirmation(detector *isolationDetector, confirmation *peerConfirmation, timeout time.Duration) (isConfirmed bool) {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if confirmation.checkSwitch(detector, record.Position{Sequence: 1}, time.Now()) {
+			return true
+		}
+	}
+	return false
 }
 
 func TestPeersConfirmASwitchAfterItsDownloadIfTheLeaderIsSilent(t *testing.T) {
@@ -70,11 +145,13 @@ func TestConfirmationServesOneSwitchForALimitedTime(t *testing.T) {
 	}{
 		{first, 0, true, false, 1},
 		{first, time.Minute, true, false, 1},
-		{first, time.Minute, false, true, 1},
-		{first, maxConfirmationAge, true, true, 1},
-		{first, time.Millisecond, true, false, 2},
-		{first, 0, false, true, 2},
-		{second, 0, true, false, 3},
+		{first, time.Minute, false, false, 2},
+		{first, answerDelayFactor * firstMaxAnswerDelay, false, true, 2},
+		{first, maxConfirmationAge, true, true, 2},
+		{first, time.Millisecond, true, false, 3},
+		{first, firstMaxAnswerDelay, false, true, 3},
+		{second, 0, true, false, 4},
+		{second, firstMaxAnswerDelay + 1, false, false, 5},
 	} {
 		now = now.Add(step.delay)
 		confirmer.isCutOff.Store(step.isCutOff)

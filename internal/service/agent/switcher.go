@@ -96,8 +96,7 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 		s.confirmation, s.peerConfirmation = switchConfirmation{}, peerConfirmation{}
 	case planned.needsConfirmation:
 		inputs.IsIsolated = !s.confirmation.checkSwitch(s.node.confirmer, planned.ungranted.Position, time.Now())
-	default:
-		s.confirmation = switchConfirmation{}
+	default: // s.confirmation stays, since the leader may answer it late.
 		inputs.IsIsolated = !s.peerConfirmation.checkSwitch(s.reconciler.isolation, planned.ungranted.Position, time.Now()) || inputs.IsIsolated
 	}
 	return inputs
