@@ -6,10 +6,12 @@
 
 **Cause.** A regression: the removal returns the entry to `PhaseObserved`, so that the server still counts in its step. The new machine inherited that entry.
 
-**Fix.** When a machine without a release takes the name, and no clean exit has preceded it, the entry returns to `PhaseAbsent`, as before the removal.
+**Fix.** The entry keeps `PresenceDeparted` until the new machine has a grant. Such an entry counts in its step, passes no halt, and records no silence.
+
+**Rejected.** The first fix deleted the entry. A restarted tracker knows no earlier clean exit, so that also hit ordinary replacements. Their step then counted one server less, and a tolerated failure rolled a good plan back, as another tester found.
 
 **Cost.** None.
 
 **Open.** After a clean exit, the new machine still inherits the entry, which also holds the count of the name's replacements. Separating the two was not attempted.
 
-**Tests.** `TestReplacementOfACordonedAndRemovedServerPassesNoHalt`. `TestReplacementAfterACleanExitPassesNoHalt` is an expected failure.
+**Tests.** `TestReplacementOfACordonedAndRemovedServerPassesNoHalt` and `TestReplacementAfterARestartOfTheTrackersFailsNoTolerantPlan`. `TestReplacementAfterACleanExitPassesNoHalt` is an expected failure.

@@ -41,6 +41,25 @@ func TestReplacementOfACordonedAndRemovedServerPassesNoHalt(t *testing.T) {
 	}))
 }
 
+func TestReplacementAfterARestartOfTheTrackersFailsNoTolerantPlan(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 4, 1), newRackPlan()
+	w.makeEphemeral(defaultExpireAfter)
+	plan.MaxFailureCount, plan.BakeDuration, w.defects["v2"] = 2, time.Hour, defect{kind: defectFailsHook, serverName: "r0-2,r0-3"}
+	w.deployUntilBaking(plan)
+	w.servers[0].stopProcess()
+	w.servers[1].stopProcess()
+	w.runFor(2 * time.Minute)
+	for _, member := range w.trackers {
+		delete(member.disk.sessions, w.servers[1]) // A restarted tracker knows no earlier exit.
+	}
+	w.servers[1].servedName = ""
+	w.servers[1].restartWithEmptyDisk()
+	w.runFor(time.Minute)
+	require.Equal(t, "v2", w.servers[1].servedName)
+	require.False(t, w.findRollout("v2").HasHalt())
+	require.Zero(t, w.findRollout("v2").Result)
+}
+
 func TestReplacementAfterACleanExitPassesNoHalt(t *testing.T) {
 	hasPassed := passesHaltAsAReplacement(t, func(w *world, replaced *server) {
 		replaced.stopProcess()

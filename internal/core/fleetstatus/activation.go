@@ -104,7 +104,8 @@ func (c *controlledRelease) isRetryRequested(node *Node) bool {
 // describeListedFailure applies what only the controller knows: a crash, a silence, or a failure that the server has forgotten.
 func (c *controlledRelease) describeListedFailure(node *Node, entry rollout.Entry, hasMovedOn bool) {
 	failure, isListed := c.findFailure(node.Name)
-	isAbsent, isMonitored := c.snapshot.IsAbsent(node.Source), entry.Phase == rollout.PhaseGranted || entry.Phase == rollout.PhaseObserved && !node.Source.HasDeparted
+	hasDeparted := node.Source.HasDeparted || entry.Presence == rollout.PresenceDeparted && !node.IsSwitched
+	isAbsent, isMonitored := c.snapshot.IsAbsent(node.Source), entry.Phase == rollout.PhaseGranted || entry.Phase == rollout.PhaseObserved && !hasDeparted
 	isExcused := node.IsCordoned || entry.IsExempt || c.channel.HaltClearedPosition.Compare(c.snapshot.Controller.Channels[c.channelName].HaltClearedPosition) > 0
 	node.IsUnreachableUnderObservation = isMonitored && !node.Source.IsReachable && !isExcused
 	if !isListed && isAbsent && node.IsUnreachableUnderObservation {

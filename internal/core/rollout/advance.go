@@ -196,7 +196,7 @@ func (p *pass) isRollbackDue() bool {
 	}
 	rollout := p.FindRollout(p.channel.Active.Position)
 	continuedPosition := p.channel.Active.ContinuedPosition
-	mayLackRollback := rollout.LacksHistory || rollout.PredatesCluster && continuedPosition != record.Position{}
+	mayLackRollback := rollout.LacksHistory || rollout.PredatesCluster && (continuedPosition != record.Position{} || !p.predatesRecovery(rollout))
 	if rollout.Result == ResultSucceeded && !mayLackRollback {
 		return false // Only another history, or members that a recovery has omitted, can have started it.
 	}

@@ -201,7 +201,7 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 		return BlockNone
 	}
 	own, effective := rollout.Entries[member.Name], c.getEffectiveEntry(rollout, member.Name)
-	hasActivated := (own.Phase == PhaseObserved || own.Phase == PhaseConfirmed) && !report.hasWrongVariant()
+	hasActivated := (own.Phase == PhaseObserved || own.Phase == PhaseConfirmed) && own.Presence != PresenceDeparted && !report.hasWrongVariant()
 	if own.Cause != "" && report.RunningName == "" && rollout.GetHalt(member.Location) != HaltNone {
 		hasActivated = false // With the release, its new disk would show a success to trackers that lose their state.
 	}

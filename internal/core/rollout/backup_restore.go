@@ -117,16 +117,19 @@ func (p *pass) restoreSuccess(rollout *Rollout, encoded *trackerpb.RolloutChange
 func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange) {
 	p.restoreReachedStep(rollout, int(encoded.GetStepIndex()))
 	halted := cmp.Or(p.findUnobservedSuccess(rollout), rollout)
-	hasOwnHalt := halted.keepsHalt(p.listFailures(p.fleet, p.name, halted))
+	hasOwnHalt := halted.keepsHalt(p.listFailures(p.fleet, p.name, halted)) || p.keepsMovedHalt(rollout)
 	var halting []Failure
 	for _, encodedEntry := range encoded.GetEntries() {
 		name, entry := encodedEntry.GetNodeName(), decodeEntry(encodedEntry)
+		isSilence, own := entry.Presence == PresenceLost && entry.Cause == "", rollout.Entries[name]
+		if isSilence && own.Phase >= PhaseGranted && !own.isRestored() && p.predatesRecovery(rollout) {
+			continue // Omitted members may have lost only their connection. These trackers observe the server themselves.
+		}
 		// After a success, only the mark halts the fleet for a canary.
 		if entry.IsHalting && encoded.GetHaltingCount() > 0 || entry.IsCanary && halted.Result == ResultSucceeded && findPlan(p.channel, rollout.Position) == nil {
 			halting = append(halting, Failure{NodeName: name})
 		}
-		entry.IsHalting, entry.IsRestoredSilence = false, entry.Presence == PresenceLost && entry.Cause == ""
-		if !entry.IsRestoredSilence {
+		if entry.IsHalting, entry.IsRestoredSilence = false, isSilence; !isSilence {
 			if entry.Cause = restoredCause; entry.Phase == PhaseGranted && !entry.IsRetry {
 				entry = revokeGrant(entry)
 			}

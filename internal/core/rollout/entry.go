@@ -126,8 +126,8 @@ func (p *pass) deriveEntry(rollout *Rollout, server *Server, isOpen bool, previo
 // applyReport returns the entry that follows from the last report of server.
 func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry {
 	entry = resolveImportedFailure(rollout, server, entry)
-	if isRetiredNameReused(server, entry) {
-		entry.Phase = PhaseAbsent // as before its removal
+	if isRetiredNameReused(rollout, server, entry) {
+		return entry // It describes the departed machine until server has a grant.
 	}
 	if server.IsReachable && (entry.Phase == PhaseAbsent || entry.Phase == PhaseUnknown) {
 		entry = p.deriveEntry(rollout, server, p.isOpen(rollout), entry)
@@ -161,10 +161,13 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	return entry
 }
 
-// isRetiredNameReused reports whether server is a new machine, and entry that of one which was removed under a cordon.
-func isRetiredNameReused(server *Server, entry Entry) bool {
+// isRetiredNameReused reports whether entry is that of a machine which has left, and server lacks its activation.
+// countReplacement handles an empty disk that directly follows a clean exit.
+func isRetiredNameReused(rollout *Rollout, server *Server, entry Entry) bool {
+	report := server.Report
+	lacksRelease := report.RunningName != rollout.ReleaseName && report.RunningPosition.Compare(rollout.Position) < 0
 	return entry.Phase == PhaseObserved && entry.Presence == PresenceDeparted && entry.Cause == "" &&
-		server.Report.RunningName == "" && !server.HasDeparted && !server.FollowsCleanExit
+		lacksRelease && !server.HasDeparted && (report.RunningName != "" || !server.FollowsCleanExit)
 }
 
 // countReplacement returns entry with a new server that has taken the name. After a crash, applyFailures has given entry a Cause.

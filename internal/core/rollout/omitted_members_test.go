@@ -21,8 +21,10 @@ func TestLogStartsFromNoStateOfMembersThatARecoveryHasOmitted(t *testing.T) {
 }
 
 // advanceAfterForeignRollback returns the state after a plan's success, and a server that reports the plan's rollback.
-func advanceAfterForeignRollback(lacksHistory bool) (State, record.State, Server) {
+// recoveryCount is the number of recoveries since the plan's start.
+func advanceAfterForeignRollback(lacksHistory bool, recoveryCount uint64) (State, record.State, Server) {
 	fleet, servers := newLargeFleet()
+	fleet.Position.Epoch = recoveryCount
 	active := fleet.Channels["llm"].Active
 	fleet.Channels["llm"] = record.Channel{Active: active, Plan: &record.Plan{
 		ReleasePosition: active.Position, Steps: []record.Step{{{Server: servers[0].Name}}}, Fallback: newTestRelease("v1", 1), RollsBack: true,
@@ -37,13 +39,18 @@ func advanceAfterForeignRollback(lacksHistory bool) (State, record.State, Server
 
 func TestRollbackByOmittedMembersChangesNoSuccessWithAKnownHistory(t *testing.T) {
 	for lacksHistory, expected := range map[bool]Result{false: ResultSucceeded, true: ResultRolledBack} {
-		state, fleet, _ := advanceAfterForeignRollback(lacksHistory)
-		require.Equal(t, expected, state.Channels["llm"].FindRollout(fleet.Position).Result, "lacksHistory %t", lacksHistory)
+		state, fleet, _ := advanceAfterForeignRollback(lacksHistory, 1)
+		require.Equal(t, expected, state.Channels["llm"].FindRollout(fleet.Channels["llm"].Active.Position).Result, "lacksHistory %t", lacksHistory)
 	}
 }
 
+func TestRollbackThatRestoredTrackersHaveLostOutranksTheirSuccess(t *testing.T) {
+	state, fleet, _ := advanceAfterForeignRollback(false, 0)
+	require.Equal(t, ResultRolledBack, state.Channels["llm"].FindRollout(fleet.Position).Result)
+}
+
 func TestServerThatOmittedMembersHaveRolledBackActivatesTheSucceededRelease(t *testing.T) {
-	state, fleet, server := advanceAfterForeignRollback(false)
+	state, fleet, server := advanceAfterForeignRollback(false, 1)
 	require.Zero(t, state.Channels["llm"].RollbackPosition)
 	selected := SelectRelease(fleet, "llm", server.Member, server.Report, state.Assign(fleet, "llm", server.Member, server.Report))
 	isSelectable := selected != nil && selected.Name == "v2" && selected.Position.Compare(server.Report.RunningPosition) > 0

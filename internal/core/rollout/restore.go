@@ -29,12 +29,28 @@ func (p *pass) continuePlanLimits() {
 		return
 	}
 	moved, earlier := p.FindRollout(p.channel.Active.Position), p.FindRollout(p.channel.Active.ContinuedPosition)
-	if earlier == nil || moved.Result != ResultNone {
+	if earlier == nil {
 		return
 	}
-	moved.ToleratedCount = max(moved.ToleratedCount, earlier.ToleratedCount)
+	if moved.ToleratedCount = max(moved.ToleratedCount, earlier.ToleratedCount); moved.Result != ResultNone {
+		return
+	}
 	// updateHalts ends only the halt of moved, so earlier must not keep the count.
 	moved.HaltingCount, earlier.HaltingCount = cmp.Or(moved.HaltingCount, earlier.HaltingCount), 0
+}
+
+// predatesRecovery reports whether a recovery has followed the start of rollout, so that omitted members may have continued it.
+func (p *pass) predatesRecovery(rollout *Rollout) bool {
+	return record.Position{Generation: p.fleet.Position.Generation, Epoch: p.fleet.Position.Epoch}.Compare(rollout.Position) > 0
+}
+
+// keepsMovedHalt reports whether the failures that have halted earlier still halt its moved plan.
+func (p *pass) keepsMovedHalt(earlier *Rollout) bool {
+	if p.channel.GetPlan() == nil || p.channel.Active.ContinuedPosition != earlier.Position {
+		return false
+	}
+	moved := p.FindRollout(p.channel.Active.Position)
+	return moved.keepsHalt(p.listFailures(p.fleet, p.name, moved))
 }
 
 // restorePlan derives the success or the step of the plan from the servers' reports.

@@ -1,0 +1,51 @@
+package rollout
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+)
+
+func TestMovedSuccessKeepsItsToleratedPercentage(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	fleet.Channels["llm"].Plan.MaxFailurePercent = 20
+	var channel Channel
+	earlier := channel.addRollout(fleet.Channels["llm"].Active.ContinuedPosition, "v2")
+	earlier.Result, earlier.ToleratedCount = ResultSucceeded, 2
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	require.Equal(t, 2, state.Channels["llm"].FindRollout(fleet.Position).ToleratedCount)
+}
+
+// advanceWithDiscardedHalt returns the state of a plan that continues earlier, after a server has reported the copy of another history's halt by failure.
+func advanceWithDiscardedHalt(t *testing.T, earlier Rollout, failure Entry) Channel {
+	t.Helper()
+	fleet, servers := newMovedFleet()
+	channel := fleet.Channels["llm"]
+	fleet.Position.Epoch, channel.Plan.MaxFailureCount, channel.Plan.RollsBack = 1, 2, false
+	earlier.Position, earlier.ReleaseName, earlier.PredatesCluster, failure.IsHalting = channel.Active.ContinuedPosition, "v2", true, true
+	input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}, ListeningTime: LossTimeout}
+	state := Advance(State{Channels: map[string]Channel{"llm": {Rollouts: []*Rollout{&earlier}}}}, input)
+	encoded, err := proto.Marshal(&trackerpb.FailureBackup{Epoch: 2 * minIntactEpoch, Rollouts: []*trackerpb.RolloutChange{
+		{Position: record.EncodePosition(earlier.Position), ReleaseName: "v2", HaltingCount: 1, Entries: []*trackerpb.RolloutEntry{encodeEntry("other", failure)}},
+	}})
+	require.NoError(t, err)
+	servers[1].Report.FailureBackup = FailureBackup(encoded)
+	return Advance(state, input).Channels["llm"]
+}
+
+func TestCopyOfADiscardedSilenceHaltsNoMovedPlan(t *testing.T) {
+	earlier := Rollout{Entries: map[string]Entry{"other": {Phase: PhaseObserved, Presence: PresenceDeparted}}}
+	actual := advanceWithDiscardedHalt(t, earlier, Entry{Phase: PhaseObserved, Presence: PresenceLost})
+	require.False(t, actual.FindRollout(newTestRelease("", 9).Position).HasHalt())
+}
+
+func TestCopyOfADiscardedHaltKeepsTheFailuresThatHaltAMovedPlan(t *testing.T) {
+	earlier := Rollout{HaltingCount: 1, Entries: map[string]Entry{"failed": {Phase: PhaseFailed, Cause: "exit status 1", IsHalting: true}}}
+	actual := advanceWithDiscardedHalt(t, earlier, Entry{Phase: PhaseFailed, Cause: "-"})
+	require.True(t, actual.FindRollout(newTestRelease("", 9).Position).IsHalted())
+	require.True(t, actual.FindRollout(newTestRelease("", 2).Position).Entries["failed"].IsHalting)
+}
