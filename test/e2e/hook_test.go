@@ -38,10 +38,13 @@ func runHook(t *testing.T, name string, environment []string, args ...string) (s
 	ctx, cancel := context.WithTimeout(t.Context(), hookTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, findHook(t, name), args...)
-	command.Env, command.WaitDelay = append(os.Environ(), environment...), time.Second
-	output, err := command.CombinedOutput()
-	require.NoError(t, ctx.Err(), "the hook did not exit: %s", output)
-	return string(output), err
+	var output lockedBuffer
+	pipe := openOutputPipe(t, &output)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), environment...), pipe.writer, pipe.writer
+	err := command.Run()
+	pipe.drainAndClose()
+	require.NoError(t, ctx.Err(), "the hook did not exit: %s", output.String())
+	return output.String(), err
 }
 
 // buildSearchPath returns a PATH setting with only the hooks' programs. Each of

@@ -1,13 +1,11 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -61,14 +59,16 @@ type StartOptions struct {
 func StartWith(tb testing.TB, options StartOptions, args ...string) *Process {
 	tb.Helper()
 	process := &Process{tb: tb, command: exec.Command(options.BinaryPath, args...), exited: make(chan struct{})}
-	process.command.Stdout, process.command.Stderr = &process.stdout, &process.stderr
+	stdout, stderr := openOutputPipe(tb, &process.stdout), openOutputPipe(tb, &process.stderr)
+	process.command.Stdout, process.command.Stderr = stdout.writer, stderr.writer
 	process.command.Env = append(buildEnvironment(tb), options.Environment...)
 	process.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	process.command.WaitDelay = time.Second // a hook may keep the pipes open
 	require.NoError(tb, process.command.Start())
 	go func() {
 		defer close(process.exited)
 		_ = process.command.Wait() // Wait reports the exit code
+		stdout.drainAndClose()
+		stderr.drainAndClose()
 	}()
 	tb.Cleanup(func() {
 		process.Kill()
@@ -192,22 +192,4 @@ func WaitUntil(tb testing.TB, description string, condition func() bool) {
 			tb.Fatalf("timeout of %s expired while waiting until %s", DefaultTimeout, description)
 		}
 	}
-}
-
-// lockedBuffer is a buffer that a process writes while the test reads it.
-type lockedBuffer struct {
-	mutex  sync.Mutex
-	buffer bytes.Buffer
-}
-
-func (b *lockedBuffer) Write(data []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.Write(data)
-}
-
-func (b *lockedBuffer) String() string {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.String()
 }
