@@ -97,6 +97,7 @@ func (g *gossip) run(ctx context.Context) {
 	isRestartedWitness := slices.Contains(g.ledger.GetNewest().GetState().Voters.WitnessNames, g.peers.selfName)
 	timer := time.NewTimer(addJitter(gossipInterval))
 	defer timer.Stop()
+	var unansweredRoundCount atomic.Int32
 	for {
 		var targets []topology.Member
 		select {
@@ -111,14 +112,18 @@ func (g *gossip) run(ctx context.Context) {
 			timer.Reset(addJitter(gossipInterval))
 			g.ledger.RetryStore()
 			if !g.session.IsConnected() || isRestartedWitness && time.Since(g.startedAt) < witnessGossipPeriod || rand.N(connectedGossipInterval) < gossipInterval {
-				targets = g.peers.selectPeriodicTargets()
+				targets = g.peers.selectPeriodicTargets(int(unansweredRoundCount.Add(1)) - 1)
 			}
 			if !g.session.IsConnected() { // A node that has joined since may be the only one with a tracker.
 				targets = append(targets, samplePeers(g.listUnlistedPeers(), 1)...)
 			}
 		}
 		for _, target := range targets {
-			exchanges.Go(func() { g.exchangeRecords(ctx, target) })
+			exchanges.Go(func() {
+				if g.exchangeRecords(ctx, target) != nil {
+					unansweredRoundCount.Store(0)
+				}
+			})
 		}
 	}
 }

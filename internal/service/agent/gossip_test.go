@@ -247,3 +247,25 @@ func TestAnswerUnderAnotherNameIsDiscarded(t *testing.T) {
 	require.Nil(t, node.exchangeRecords(t.Context(), topology.Member{Name: "retired", Address: "r0:1"}))
 	require.Nil(t, node.exchangeRecords(t.Context(), topology.Member{Address: "r0:0"}))
 }
+
+func TestServersWithOneReachableRackPeerReceiveARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holder = "r0:0"
+		network := newTestNetwork(t, 1, 13, fakeSession{})
+		network.giveRecord(holder, 1)
+		for name, node := range network.nodes {
+			callPeer := node.callPeer
+			node.callPeer = func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+				if name == holder || address != holder {
+					return nil, context.DeadlineExceeded
+				}
+				return callPeer(ctx, address, request)
+			}
+		}
+		network.startAll((*gossip).run)
+		time.Sleep(25 * gossipInterval)
+		for name := range network.nodes {
+			network.requireSequence(name, 1)
+		}
+	})
+}

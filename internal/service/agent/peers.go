@@ -20,6 +20,8 @@ const (
 	rackOfferCount = 24
 	// rackExchangeCount is the mean number of periodic exchanges per interval that a rack makes with other racks.
 	rackExchangeCount = 3
+	// maxPeriodicRackPeerCount bounds the rack peers of one periodic round.
+	maxPeriodicRackPeerCount = 8
 )
 
 // peerDirectory holds the current membership and selects gossip peers. Each
@@ -112,9 +114,10 @@ func (d *peerDirectory) selectOfferTargets() []topology.Member {
 }
 
 // selectPeriodicTargets returns one rack peer, and this node's share of the rack's remote exchanges.
-func (d *peerDirectory) selectPeriodicTargets() []topology.Member {
+// It adds a rack peer for each of the last unansweredRoundCount rounds, up to maxPeriodicRackPeerCount.
+func (d *peerDirectory) selectPeriodicTargets(unansweredRoundCount int) []topology.Member {
 	rackPeers, remotePeers := d.listPeers()
-	return slices.Concat(samplePeers(rackPeers, 1), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(rackPeers)+1)))
+	return slices.Concat(samplePeers(rackPeers, min(1+unansweredRoundCount, maxPeriodicRackPeerCount)), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(rackPeers)+1)))
 }
 
 // selectCatchUpSample returns the origins, the witnesses and some other agents, inside and outside this node's rack.
