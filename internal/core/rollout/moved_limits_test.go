@@ -49,3 +49,19 @@ func TestCopyOfADiscardedHaltKeepsTheFailuresThatHaltAMovedPlan(t *testing.T) {
 	require.True(t, actual.FindRollout(newTestRelease("", 9).Position).IsHalted())
 	require.True(t, actual.FindRollout(newTestRelease("", 2).Position).Entries["failed"].IsHalting)
 }
+
+func TestMovedSuccessRepeatsNoFailedHook(t *testing.T) {
+	for _, entry := range []Entry{{Phase: PhaseFailed, Cause: "exit status 1"}, {Phase: PhaseExcused}} {
+		fleet, servers := newMovedFleet()
+		signed, failed := fleet.Channels["llm"], &servers[1]
+		failed.Report = Report{RunningName: "discarded", RunningPosition: newTestRelease("", 5).Position, IsLoaded: true, MaxReloadPercent: 100}
+		var channel Channel
+		earlier := channel.addRollout(signed.Active.ContinuedPosition, "v2")
+		entry.RecordPosition = earlier.Position
+		earlier.Result, earlier.ToleratedCount, earlier.Entries[failed.Name] = ResultSucceeded, 1, entry
+		input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}
+		actual := Advance(Advance(State{Channels: map[string]Channel{"llm": channel}}, input), input).Channels["llm"]
+		require.Equal(t, BlockFailure, actual.FindBlock(signed, signed.Active, failed.Member, failed.Report), entry)
+		require.False(t, actual.FindRollout(signed.Active.Position).HasHalt())
+	}
+}

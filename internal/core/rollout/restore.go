@@ -67,6 +67,9 @@ func (p *pass) restorePlan() {
 		return report.IsConfirmed && !report.IsConfirmedWithoutPlan && (report.RunningPosition == rollout.Position || isContinued)
 	}
 	if continued != nil && continued.Result == ResultSucceeded || slices.ContainsFunc(p.servers, showsSuccess) {
+		p.continueFailures(p.channel.Active, func(entry Entry) bool { // markSucceeded drops the earlier entries.
+			return continued != nil && continued.Result == ResultSucceeded && (entry.Phase == PhaseFailed || entry.isAcceptedFailure())
+		})
 		p.markSucceeded(rollout, len(plan.Steps))
 		return
 	}
@@ -177,18 +180,23 @@ func (e Entry) isAcceptedFailure() bool {
 // continueAcceptedFailures gives the moved active and staged releases the accepted failures of their earlier positions.
 func (p *pass) continueAcceptedFailures() {
 	for _, release := range []*record.Release{p.channel.Active, p.channel.Staged} {
-		if release == nil || !continuesRollout(release) {
-			continue
-		}
-		moved, hasLaterEntry := p.FindRollout(release.Position), map[string]bool{}
-		for _, source := range p.listSources(moved)[1:] {
-			isContinued := source.Position == release.ContinuedPosition || p.channel.TranslatePosition(source.Position) == release.Position
-			for name, entry := range source.Entries {
-				if isContinued && entry.isAcceptedFailure() && moved.Entries[name].Phase <= PhaseUnknown && !hasLaterEntry[name] {
-					moved.Entries[name] = entry
-				}
-				hasLaterEntry[name] = hasLaterEntry[name] || entry.Phase > PhaseUnknown
+		p.continueFailures(release, Entry.isAcceptedFailure)
+	}
+}
+
+// continueFailures copies the last entry of each server from the earlier positions of a moved release, if isSelected accepts it. release may be nil.
+func (p *pass) continueFailures(release *record.Release, isSelected func(Entry) bool) {
+	if release == nil || !continuesRollout(release) {
+		return
+	}
+	moved, hasLaterEntry := p.FindRollout(release.Position), map[string]bool{}
+	for _, source := range p.listSources(moved)[1:] {
+		isContinued := source.Position == release.ContinuedPosition || p.channel.TranslatePosition(source.Position) == release.Position
+		for name, entry := range source.Entries {
+			if isContinued && isSelected(entry) && moved.Entries[name].Phase <= PhaseUnknown && !hasLaterEntry[name] {
+				moved.Entries[name] = entry
 			}
+			hasLaterEntry[name] = hasLaterEntry[name] || entry.Phase > PhaseUnknown
 		}
 	}
 }
