@@ -187,6 +187,23 @@ func TestPromotionOnANewServerErasesNoFailureOfACanary(t *testing.T) {
 	}
 }
 
+func TestPublicationOnANewServerErasesNoFailureOfAReplacedRelease(t *testing.T) {
+	w := newWorldWithObservedRelease(t, 4)
+	w.replaceFailedRelease(false)
+	w.requireSuccess("v3")
+	w.replaceFleetByNewServer()
+	w.requireSuccess("v3")
+	delete(w.plans, "v2")
+	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+	w.requireSuccess("v2")
+	w.forgetAttempts()
+	for _, each := range w.servers[:4] {
+		each.startProcess()
+	}
+	w.runFor(quiescenceTime)
+	knownissue.ExpectFailure(t, "a release that has failed its plan reaches the returning servers without clear-halt", len(w.listAttemptedNames("v2")) > 0)
+}
+
 // deployAboveLostHalt halts v2, lets it succeed on a new server of emptied trackers, and then starts a plan of v3 that halts repeatedly.
 func (w *world) deployAboveLostHalt() {
 	w.haltPlan()
