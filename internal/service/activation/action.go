@@ -32,7 +32,10 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 		case activationstate.ActionDelegateDrain:
 			err = a.delegateDrain(ctx, machine.IsDrained)
 		default:
-			if err = a.waitForBlockedHook(ctx); err == nil {
+			if err = a.waitForBlockedHook(ctx); err == nil && action.Kind == activationstate.ActionDrain {
+				err = a.waitForStoredDrain(ctx, machine)
+			}
+			if err == nil {
 				err = a.runHook(ctx, action.Kind, input)
 				a.recordBlockedHook(input.id, err)
 			}
@@ -69,8 +72,7 @@ func (a *Activator) computeHookID(current activationstate.Release, runID string)
 
 // retrySwitch switches once machine.Attempt is stored, and repeats that during a disk fault.
 func (a *Activator) retrySwitch(ctx context.Context, machine *activationstate.Machine) error {
-	defer a.switchError.Store(nil)
-	for startedAt := time.Now(); ; {
+	return a.retryDuringDiskFault(ctx, machine, func() error {
 		// Copy-on-write defeats the reserve. An old history is safe, since a restarted server catches up first.
 		err := *a.saveError.Load()
 		if err == nil || durable.IsOutOfSpace(err) {
@@ -79,6 +81,25 @@ func (a *Activator) retrySwitch(ctx context.Context, machine *activationstate.Ma
 		if err == nil {
 			a.logSwitch(machine.Attempt)
 		}
+		return err
+	})
+}
+
+// waitForStoredDrain delays a drain while the write of machine hangs, since a restarted server would not know that it is drained.
+func (a *Activator) waitForStoredDrain(ctx context.Context, machine *activationstate.Machine) error {
+	return a.retryDuringDiskFault(ctx, machine, func() error {
+		if err := *a.saveError.Load(); errors.Is(err, errHungWrite) {
+			return err
+		}
+		return nil
+	})
+}
+
+// retryDuringDiskFault repeats run until it succeeds, or machine.Attempt has occupied a slot for grantedSwitchTimeout.
+func (a *Activator) retryDuringDiskFault(ctx context.Context, machine *activationstate.Machine, run func() error) error {
+	defer a.switchError.Store(nil)
+	for startedAt := time.Now(); ; {
+		err := run()
 		if err == nil || ctx.Err() != nil || errors.Is(err, ErrSuperseded) || machine.Attempt.NeedsGrant && time.Since(startedAt) >= grantedSwitchTimeout {
 			return err
 		}

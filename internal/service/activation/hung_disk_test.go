@@ -119,3 +119,32 @@ func TestSwitchWaitsForAHungWriteOnlyUntilItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestNoDrainStartsWhileItsWriteHangs(t *testing.T) {
+	server, drainedPath := newTestServer(t, "true"), filepath.Join(t.TempDir(), "drained")
+	server.publishRelease("v1")
+	server.activateRelease("v1")
+	server.hook.PreActivationCommand = "touch " + drainedPath
+	activator := server.openActivator()
+	activator.disk.timeout = 100 * time.Millisecond
+	activator.machine.RequestReload()
+	activator.commitChanges()
+	ctx, cancel := context.WithCancel(t.Context())
+	hangCtx, endHang := context.WithCancel(ctx)
+	defer endHang()
+	activator.writeHistory = func(next history, path string) error {
+		<-hangCtx.Done()
+		return next.write(path)
+	}
+	var running sync.WaitGroup
+	running.Go(func() { activator.Run(ctx) })
+	defer running.Wait()
+	defer cancel()
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(drainedPath)
+		return err == nil || activator.GetSwitchError() != nil
+	}, time.Minute, 10*time.Millisecond)
+	require.NoFileExists(t, drainedPath)
+	endHang()
+	waitForFile(t, drainedPath)
+}

@@ -1,0 +1,13 @@
+# A drain started during a hung write, and a restart never ended it
+
+**Found by.** A model, as an independent tester, with real processes and `fsfreeze`.
+
+**How it showed.** A server drained 30 s after its disk hung. After a `pause` and a restart of its agent, it stayed drained, and `status` showed nothing.
+
+**Cause.** Since [a hung write times out](hung-disk-kept-a-slot.md), the drain started although its start was not stored.
+
+**Fix.** A drain waits for a hung write, as a switch does. With a grant, it fails after a minute and frees its slot.
+
+**Cost and limits.** The reload of a server with a drain waits for its disk. By reading, a write that fails at once still lets the drain start unstored.
+
+**Test.** `TestNoDrainStartsWhileItsWriteHangs`.
