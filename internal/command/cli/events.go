@@ -113,6 +113,19 @@ func (c *eventsCommand) findAfter(retained []*events.Event) (index int) {
 	return slices.IndexFunc(retained, func(event *events.Event) bool { return event.ID == c.getAfter() })
 }
 
+// findResumeIndex is findAfter, but if the trackers have lost that event of the output file, it returns the last other one of that file.
+func (c *eventsCommand) findResumeIndex(retained []*events.Event) (index int) {
+	if index = c.findAfter(retained); index >= 0 || !c.isPrinted[c.getAfter()] {
+		return index
+	}
+	for index, event := range slices.Backward(retained) {
+		if c.isPrinted[event.ID] {
+			return index
+		}
+	}
+	return -1
+}
+
 // getAfter returns "" without --after.
 func (c *eventsCommand) getAfter() string {
 	if c.After == nil {
@@ -124,7 +137,7 @@ func (c *eventsCommand) getAfter() string {
 // skipEarlierEvents applies --after and --since to the retained events.
 func (c *eventsCommand) skipEarlierEvents(retained []*events.Event) ([]*events.Event, error) {
 	if c.getAfter() != "" {
-		index := c.findAfter(retained)
+		index := c.findResumeIndex(retained)
 		if index < 0 {
 			return nil, fmt.Errorf("--after %q: no tracker that answered has this event; if it has expired, later ones may have too, so omit --after", *c.After)
 		}
@@ -142,7 +155,7 @@ func (c *eventsCommand) findStartTime(retained []*events.Event) (startTime time.
 		startTime = slices.MinFunc([]time.Time{time.Now().Add(-time.Duration(c.Since)), retained[len(retained)-1].RecordedAt}, time.Time.Compare)
 	}
 	isRetained := map[string]bool{"": true}
-	for _, event := range retained[:c.findAfter(retained)+1] {
+	for _, event := range retained[:c.findResumeIndex(retained)+1] {
 		if isRetained[event.ID] = true; !isRetained[event.PreviousID] && event.RecordedAt.After(startTime) {
 			startTime = event.RecordedAt
 		}

@@ -124,3 +124,17 @@ func TestFullDiskLeavesNoIncompleteLine(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "first\n", string(content))
 }
+
+func TestFollowerResumesFromAnotherEventOfItsFileIfTheLastIsLost(t *testing.T) {
+	t.Parallel()
+	retained := []*events.Event{{ID: "publish"}, {ID: "pause"}, {ID: "resume"}, {ID: "gap-rollouts-resume"}}
+	isPrinted := map[string]bool{"publish": true, "pause": true, "gap-rollouts-pause": true}
+	actual, err := (&eventsCommand{After: new("gap-rollouts-pause"), isPrinted: isPrinted}).skipEarlierEvents(retained)
+	require.NoError(t, err)
+	require.Equal(t, retained[2:], actual)
+
+	_, err = (&eventsCommand{After: new("not in the file"), isPrinted: isPrinted}).skipEarlierEvents(retained)
+	require.ErrorContains(t, err, "no tracker that answered has this event")
+	_, err = (&eventsCommand{After: new("expired"), isPrinted: map[string]bool{"expired": true}}).skipEarlierEvents(retained)
+	require.ErrorContains(t, err, "no tracker that answered has this event")
+}
