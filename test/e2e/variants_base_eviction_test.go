@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,74 @@ func TestVariantsThatFitOnlyWithoutTheirBaseEvictNoRelease(t *testing.T) {
 	source := WriteFiles(t, map[string][]byte{"a/adapter.bin": GenerateBytes(8, variantSize), "b/adapter.bin": GenerateBytes(9, variantSize)})
 	fleet.Run("publish", source, "--name", "v5", "--base", "v3", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction").RequireFailure(t, 1, "disk is full")
 	fleet.MustRun("rollback", "v1")
+}
+
+func TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	restartOnSmallDisk(t, fleet.Origins[0], 26<<20)
+	fleet.WaitUntilRegistered()
+	publishVariants := func(seed byte, commonSize, engineSize int, args ...string) Result {
+		source := WriteFiles(t, map[string][]byte{
+			"common.bin": GenerateBytes(seed, commonSize), "a/engine.bin": {1, seed}, "b/engine.bin": GenerateBytes(10+seed, engineSize), "c/engine.bin": {3, seed},
+		})
+		return fleet.Run(append([]string{"publish", source, "--name", fmt.Sprint("v", seed), "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--variant", "gpu=c:c"}, args...)...)
+	}
+	for index, commonSize := range []int{10 << 20, 4 << 20, 4 << 20, 4 << 20} {
+		publishVariants(byte(1+index), commonSize, 100).RequireSuccess(t)
+	}
+	publishVariants(5, 10<<20, 4<<20, "--base", "v1", "--allow-eviction").RequireFailure(t, 1, "disk is full")
+	fleet.MustRun("rollback", "v2")
+}
+
+func TestSecondOriginCountsItsCopyOfAnEarlierVariantOnce(t *testing.T) {
+	t.Parallel()
+	const variantSize = 12 << 20
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	small, large := fleet.StartOrigin("ams", "--retain-releases", "1"), fleet.StartOrigin("ams")
+	fleet.WaitUntilRegistered()
+	restartOnSmallDisk(t, small, 20<<20)
+	restartOnSmallDisk(t, large, 36<<20)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 5, 4<<20, "--copies", "2")
+	source := WriteFiles(t, map[string][]byte{"a/model.bin": GenerateBytes(8, variantSize), "b/model.bin": GenerateBytes(9, variantSize)})
+	fleet.MustRun("publish", source, "--name", "v6", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction", "--copies", "1", "--upload-rate", "100Mbit")
+}
+
+func TestVariantsEvictOnceAKilledPublicationHasLapsed(t *testing.T) {
+	t.Parallel()
+	const variantSize = 12 << 20
+	fleet := StartFleet(t, 0)
+	restartOnSmallDisk(t, fleet.Origins[0], 36<<20)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 5, 4<<20)
+	buildArgs := func(seed byte, args ...string) []string {
+		source := WriteFiles(t, map[string][]byte{"a/model.bin": GenerateBytes(2*seed, variantSize), "b/model.bin": GenerateBytes(2*seed+1, variantSize)})
+		return append([]string{"publish", source, "--name", fmt.Sprint("v", seed), "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction"}, args...)
+	}
+	killed := fleet.StartCommand(buildArgs(6, "--upload-rate", "20Mbit")...)
+	killed.WaitForStderr("(2 of 2)")
+	killed.Kill()
+	fleet.MustRun(buildArgs(7)...)
+}
+
+func TestVariantsThatReuseTheFallbackOfAPlanEvict(t *testing.T) {
+	t.Parallel()
+	fleet := startMixedFleet(t)
+	origin := fleet.Origins[0]
+	origin.Args[slices.Index(origin.Args, "--retain-releases")+1] = "5"
+	restartOnSmallDisk(t, origin, 30<<20)
+	fleet.WaitUntilRegistered()
+	buildArgs := func(command string, seed byte, weights []byte, engineSize int, args ...string) []string {
+		source := WriteFiles(t, map[string][]byte{"model.bin": weights, "a/engine.bin": GenerateBytes(10+seed, engineSize), "b/engine.bin": GenerateBytes(20+seed, engineSize)})
+		return append([]string{command, source, "--name", fmt.Sprint("v", seed), "--variant", "gpu=h100:a", "--variant", "gpu=a100:b"}, args...)
+	}
+	goodWeights := GenerateBytes(2, 10<<20)
+	fleet.MustRun(buildArgs("publish", 1, GenerateBytes(1, 8<<20), 100, "--wait")...)
+	fleet.MustRun(buildArgs("publish", 2, goodWeights, 100, "--wait")...)
+	deploy := fleet.StartCommand(buildArgs("deploy", 3, GenerateBytes(3, 10<<20), 100, "--step", "server=agent-1", "--step", "all", "--bake", "10m")...)
+	fleet.WaitUntilServers("of the first step runs v3", func(server ServerStatus) bool { return server.Name != "agent-1" || server.ActiveRelease == "v3" })
+	deploy.Kill()
+	fleet.MustRun(buildArgs("publish", 4, goodWeights, 2<<20, "--allow-eviction")...)
 }

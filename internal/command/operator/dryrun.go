@@ -243,7 +243,7 @@ func sharesFiles(server *fleetstatus.NodeStatus, release *record.Release, reused
 	return server.Report.CanClone || release.SkipsRehash && server.Report.SharingThreshold.IsEnabled() || server.Report.SharingThreshold.AllowsSharing(reusedBytes)
 }
 
-// omitEvictable returns the originManifests that the upload cannot evict: those of active and staged releases, and any without its consent.
+// omitEvictable returns the originManifests that the upload cannot evict: those of listPinnedReleases, and any without its consent.
 func (p *publisher) omitEvictable(originManifests []*manifest.Manifest) []*manifest.Manifest {
 	consent := retention.EvictionConsent{IsGranted: p.request.AllowsEviction, Channel: p.operator.credentials.GetIdentity().Channel}
 	isKept := map[manifest.Digest]bool{}
@@ -253,7 +253,7 @@ func (p *publisher) omitEvictable(originManifests []*manifest.Manifest) []*manif
 				isKept[content.ManifestDigest] = isKept[content.ManifestDigest] || !consent.CoversChannel(name)
 			}
 		}
-		for _, content := range record.ListContents(channel.ListReleases()...) {
+		for _, content := range record.ListContents(listPinnedReleases(channel)...) {
 			isKept[content.ManifestDigest] = true
 		}
 	}

@@ -21,8 +21,8 @@ type variantSpaceCheck struct {
 	mutex sync.Mutex
 	// manifests has that of each variant, or is nil until an origin has less space than the listed files and the base.
 	manifests []*manifest.Manifest
-	// objections has, by the address of each checked origin, the reason why it must not evict, or "".
-	objections map[string]string
+	// consentedAddresses are those of the origins that may evict. Any other is checked again for each upload, since it may have gained space.
+	consentedAddresses []string
 }
 
 // setEvictionConsent precedes each upload to client. It returns the reason why that lacks a consent which the request has, or "".
@@ -33,15 +33,13 @@ func (p *publisher) setEvictionConsent(ctx context.Context, client *upload.Clien
 	check := &p.parent.spaceCheck
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
-	objection, isChecked := check.objections[p.connector.address]
-	if !isChecked { // The uploads of the variants will reduce the origin's space.
-		if objection, err = p.parent.checkVariantSpace(ctx, client); err != nil {
+	if !slices.Contains(check.consentedAddresses, p.connector.address) {
+		if objection, err = p.parent.checkVariantSpace(ctx, client, p.listEarlierVariants()); err != nil {
 			return "", err
 		}
-		if check.objections == nil {
-			check.objections = map[string]string{}
+		if objection == "" {
+			check.consentedAddresses = append(check.consentedAddresses, p.connector.address)
 		}
-		check.objections[p.connector.address] = objection
 	}
 	p.transfer.AllowsEviction = objection == ""
 	return objection, nil
@@ -56,7 +54,7 @@ func addEvictionObjection(err error, objection string) error {
 }
 
 // checkVariantSpace returns the reason why the origin of client must not evict for the variants, or "". err is a failure of that origin.
-func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client) (objection string, err error) {
+func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client, earlierVariants []*publisher) (objection string, err error) {
 	space, err := client.MeasureSpace(ctx, true)
 	availableBytes := space.AvailableBytes + p.sumEarlierAttemptBytes()
 	if err != nil || p.listing.GetSizeBytes()+sumContentBytes(p.baseRelease) <= availableBytes {
@@ -68,20 +66,75 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 			return fmt.Sprintf("the size of the variants is unknown (%v)", err), context.Cause(ctx)
 		}
 	}
-	held, err := fetchManifests(ctx, client, listRecordedManifests(p.start))
+	recorded, err := fetchManifests(ctx, client, listRecordedManifests(p.start))
 	if err != nil {
 		return "", err
 	}
-	held = p.omitEvictable(held) // availableBytes includes the space of the others.
-	var neededBytes int64
-	for _, variant := range p.spaceCheck.manifests {
-		neededBytes, held = neededBytes+measureNewPieces(variant, held), append(held, variant)
+	kept := p.omitEvictable(recorded) // availableBytes includes the space of the others.
+	uploadedBytes, err := measureUploadedVariants(ctx, client, earlierVariants, kept)
+	if err != nil {
+		return "", err
 	}
+	availableBytes = max(availableBytes, space.AvailableBytes+uploadedBytes)
+	neededBytes := p.measurePeakVariantBytes(recorded, kept)
 	if neededBytes <= availableBytes {
 		return "", nil
 	}
 	return fmt.Sprintf("the variants need %s together, and every permitted eviction would leave only %s available",
 		fleetstatus.FormatSize(neededBytes), fleetstatus.FormatSize(availableBytes)), nil
+}
+
+// measureUploadedVariants returns the space of those variants that the origin of client has already, and so counts as used.
+func measureUploadedVariants(ctx context.Context, client *upload.Client, variants []*publisher, kept []*manifest.Manifest) (int64, error) {
+	var digests []manifest.Digest
+	for _, variant := range variants {
+		if variant.manifest != nil {
+			digests = append(digests, variant.manifest.ComputeDigest())
+		}
+	}
+	uploaded, err := fetchManifests(ctx, client, digests)
+	return sumNewPieces(uploaded, kept), err
+}
+
+// measurePeakVariantBytes returns the most space beside kept that the uploads need, each together with the earlier
+// ones and the bases of the later ones, which it pins. recorded are the manifests that the origin has.
+func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest) (peakBytes int64) {
+	recordedByDigest := map[manifest.Digest]*manifest.Manifest{}
+	for _, release := range recorded {
+		recordedByDigest[release.ComputeDigest()] = release
+	}
+	for index, variant := range p.variants {
+		pinned := slices.Clone(p.spaceCheck.manifests[:index+1])
+		if variant.baseRelease != nil {
+			for _, digest := range variant.listLaterBaseDigests() {
+				if base := recordedByDigest[digest]; base != nil {
+					pinned = append(pinned, base)
+				}
+			}
+		}
+		peakBytes = max(peakBytes, sumNewPieces(pinned, kept))
+	}
+	return peakBytes
+}
+
+// sumNewPieces is measureNewPieces for several releases, whose shared pieces count once.
+func sumNewPieces(releases, held []*manifest.Manifest) (sizeBytes int64) {
+	for index, release := range releases {
+		sizeBytes += measureNewPieces(release, slices.Concat(held, releases[:index]))
+	}
+	return sizeBytes
+}
+
+// listPinnedReleases returns the releases of channel that an origin does not evict.
+func listPinnedReleases(channel record.Channel) []*record.Release {
+	releases := channel.ListReleases()
+	for index := range channel.EarlierCanaries {
+		releases = append(releases, &channel.EarlierCanaries[index].Release)
+	}
+	if plan := channel.GetPlan(); plan != nil && plan.Fallback != nil {
+		releases = append(releases, plan.Fallback)
+	}
+	return releases
 }
 
 // sumEarlierAttemptBytes returns the size of the leased uploads with the request's name. An origin may have their pieces, and count that space as used.

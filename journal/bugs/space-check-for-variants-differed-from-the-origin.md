@@ -1,0 +1,12 @@
+# The space check for variants differed from the origin's
+
+**Found by.** A model, as an independent tester, with real processes. [The check](oversized-variants-evict-rollback-releases.md) introduced the first three.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A second origin refused `--allow-eviction` despite room | Its copy of the first variant counted as used and as needed. | The earlier variants that it has count as available. | `TestSecondOriginCountsItsCopyOfAnEarlierVariantOnce` |
+| The same after a killed publication had lapsed | The objection from before the lapse was cached. | Only a consent is cached. | `TestVariantsEvictOnceAKilledPublicationHasLapsed` |
+| The same for variants that reuse a plan's fallback | The fallback and earlier canaries counted as evictable. | They count as pinned, as on the origin. | `TestVariantsThatReuseTheFallbackOfAPlanEvict` |
+| The first variant evicted last copies, and the second was refused | Each upload pins the bases of the later variants. | Each variant must fit with the earlier ones and those bases. | `TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease` |
+
+**Cost and limits.** An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.
