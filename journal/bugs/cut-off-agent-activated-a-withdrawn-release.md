@@ -28,4 +28,4 @@ Closing the stream instead was rejected on paper: the handshakes would prolong t
 **Still open.** A rollback that commits between the answer and the switch is concurrent with it, and the server follows it on the next contact.
 There is also a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
 
-**Tests.** `TestServerWithoutTheLeaderNoticesASecondPartition`, `TestPeersConfirmASwitchAfterItsDownloadIfTheLeaderIsSilent`, `TestServerThatHasYetToNoticeAPartitionIsIsolated`, `TestServerWithAnOpenStreamActivatesNoReleaseThatWasWithdrawnBehindAPartition`, `TestServerFinishesWhileTheTrackerIsSuspended`, `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerFollowsNoRollbackThatMayBeWithdrawn`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.
+**Tests.** `TestServerWithoutTheLeaderNoticesASecondPartition`, `TestPeersConfirmASwitchAfterItsDownloadIfTheLeaderIsSilent`, `TestServerThatHasYetToNoticeAPartitionIsIsolated`, `TestServerWithAnOpenStreamActivatesNoReleaseThatWasWithdrawnBehindAPartition`, `TestServerFinishesWhileTheTrackerIsSuspended`, `TestOnlyAMinorityWithoutTheControllerIsIsolated`, `TestIsolatedServerWithoutHooksFollowsOnlyARollback`, `TestMajorityBehindAPartitionIsIsolated`, `TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent`.

@@ -4,12 +4,14 @@
 
 **How it showed.** It switched to v1 25 s after `rollback v3` had committed on the other side.
 
-**Cause.** Isolation withheld every release except a rollback.
+**Cause.** Isolation withholds every release except a rollback.
 
-**Fix.** It withholds every switch that needs no grant. The server runs v2, has `rollback v1`, and is then cut off. It receives the same messages whether or not `rollback v3` follows, so it cannot both leave v2 and avoid a withdrawn release.
-A late switch is a delay, which P5 permits, and a switch to a withdrawn release breaks P4. Servers with hooks and restarted ones already waited.
+**Open.** The server runs v2, has `rollback v1`, and is then cut off. In one execution nothing follows, and it must leave v2, which it knows to be withdrawn. In the other, `rollback v3` follows.
+It receives the same messages in both. Waiting leaves it on a withdrawn release in both, and switching in only the second, so it switches.
 
-**Cost.** A server without hooks that is cut off between the commit of a rollback and its switch keeps the withdrawn release until the link returns. That interval is its reread or download. Servers that only lose the trackers still follow the rollback once most servers answer.
+**A fix that was undone.** `fb99d4cf` made such a server wait. A model then showed on real processes that one partition during the reread of a rollback left three servers on the withdrawn release for as long as it lasted, where they had switched in 0.4 s.
+That needs one fault, and this bug needs a second `rollback` too.
 
-**Tests.** `TestIsolatedServerFollowsNoRollbackThatMayBeWithdrawn`. It replaces `TestIsolatedServerWithoutHooksFollowsOnlyARollback`, which required the switch.
-With real processes, a server that received a rollback from its one reachable peer of four switched at once before the fix. After it, it waited, and switched within a second of the others' return.
+**Cost and limits.** It follows the second once the link returns.
+
+**Tests.** Expected failure: `TestIsolatedServerFollowsNoRollbackThatMayBeWithdrawn`.

@@ -125,9 +125,9 @@ func (v *View) newActivation() Attempt {
 	})
 }
 
-// HasUngrantedSwitch reports whether Inputs.IsIsolated would withhold Assigned. A later rollback can withdraw an earlier one too.
+// HasUngrantedSwitch reports whether Inputs.IsIsolated would withhold Assigned. A rollback is never withheld.
 func (v *View) HasUngrantedSwitch() bool {
-	return v.Assigned != nil && !rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks())
+	return v.Assigned != nil && !v.Assigned.IsRollback && !rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks())
 }
 
 func (v *View) isWithheldByIsolation() bool { return v.inputs.IsIsolated && v.HasUngrantedSwitch() }

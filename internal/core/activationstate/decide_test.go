@@ -121,7 +121,7 @@ func TestRetryAppliesAlthoughItReplacesProvisionalRecords(t *testing.T) {
 	require.Equal(t, []string{"load v2"}, s.runActions())
 }
 
-func TestIsolatedServerFollowsNoRollbackThatMayBeWithdrawn(t *testing.T) {
+func TestIsolatedServerWithoutHooksFollowsOnlyARollback(t *testing.T) {
 	s := newTestServer(Config{})
 	s.config.HasActivationHook = false
 	s.restartProcess()
@@ -130,10 +130,8 @@ func TestIsolatedServerFollowsNoRollbackThatMayBeWithdrawn(t *testing.T) {
 	require.Empty(t, s.runActions())
 	require.Contains(t, s.getReport().Reason, "waiting for a majority")
 	s.publishRollback("v0")
-	require.Empty(t, s.runActions())
-	require.Contains(t, s.getReport().Reason, "waiting for a majority")
-	s.inputs.IsIsolated = false
 	require.Equal(t, []string{"switch v0"}, s.runActions())
 	s.publishRelease("v3")
+	s.inputs.IsIsolated = false
 	require.Equal(t, []string{"switch v3"}, s.runActions())
 }
