@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -50,7 +51,19 @@ func (c Channel) iterateRetained(yield func(rank int, id manifest.Digest) bool) 
 
 // lacksRetained reports whether RetainedIDs omits a variant of release, which may be nil.
 func (c Channel) lacksRetained(release *record.Release) bool {
-	return release != nil && slices.ContainsFunc(record.ListContents(release), func(content *record.Release) bool { return !slices.Contains(c.RetainedIDs, content.GetID()) })
+	return c.lacksRankBelow(release, math.MaxInt)
+}
+
+// lacksRankBelow is lacksRetained for the RetainedIDs whose rank is below endRank.
+func (c Channel) lacksRankBelow(release *record.Release, endRank int) bool {
+	return release != nil && slices.ContainsFunc(record.ListContents(release), func(content *record.Release) bool {
+		for rank, id := range c.iterateRetained {
+			if rank < endRank && id == content.GetID() {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // decisionInputs are the inputs of one call of Set.Apply. Its methods are pure functions.

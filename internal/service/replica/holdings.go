@@ -235,10 +235,11 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 	for _, channel := range p.channels {
 		// A switch to a release that is not retained displaces the last that is.
 		lastingCount, state := p.config.RetainedReleaseCount, p.State.GetChannel(channel.Name)
-		for _, release := range []*record.Release{state.Active, state.Staged} {
-			if channel.lacksRetained(release) {
-				lastingCount--
-			}
+		if channel.lacksRetained(state.Active) {
+			lastingCount--
+		}
+		if channel.lacksRankBelow(state.Staged, p.config.RetainedReleaseCount) { // An origin retains it in addition, until its activation.
+			lastingCount--
 		}
 		hasPendingSwitch := channel.lacksRetained(cmp.Or(channel.Pending, state.Active))
 		for rank, id := range channel.iterateRetained {

@@ -46,3 +46,17 @@ func TestCanaryOfAChannelWithoutAnActiveReleaseListsItsHoldings(t *testing.T) {
 	channel := Channel{Name: "a", Pending: staged, RetainedIDs: computeIDs("v2", "v1")}
 	require.Len(t, (&Plan{State: f.state, config: &Config{RetainedReleaseCount: 2}, channels: []Channel{channel}, list: f.list}).ListRetained(), 2)
 }
+
+func TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast(t *testing.T) {
+	f := newDecisionFixture("a")
+	f.rollOutReleases("a", "v1", "v2")
+	state := f.state.Channels["a"]
+	state.Staged = &record.Release{Name: "v3", ManifestDigest: computeID("v3")}
+	f.state.Channels["a"] = state
+	channel := Channel{Name: "a", RetainedIDs: computeIDs("v2", "v1", "v3")} // An origin retains a staged release after the activated ones.
+	for retainedCount, isOldestLasting := range map[int]bool{2: false, 3: true} {
+		holdings := (&Plan{State: f.state, config: &Config{RetainedReleaseCount: retainedCount}, channels: []Channel{channel}, list: f.list}).ListRetained()
+		require.True(t, holdings[0].IsLasting)
+		require.Equal(t, isOldestLasting, holdings[1].IsLasting, "retainedCount %d", retainedCount)
+	}
+}

@@ -1,0 +1,13 @@
+# The activation of a staged release expired a confirmed copy
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** A full origin evicted v1 for the staged v3, on another origin's confirmation. `activate v3` then expired v1 on that origin too, and `rollback v1` found no holder.
+
+**Cause.** An origin retains a staged release in addition to its activated ones. It took that for a sign that the activation would displace none.
+
+**Fix.** A staged release that ranks beyond `--retain-releases` counts as displacing the oldest one, which then confirms no eviction.
+
+**Cost.** The full origin keeps that release and reports `disk is full`, unless another node keeps it.
+
+**Test.** `TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast`.
