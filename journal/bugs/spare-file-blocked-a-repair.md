@@ -11,3 +11,5 @@
 **Cost.** A repair on a nearly full disk removes the spare files of rollback releases too, as a download does.
 
 **Test.** `TestSpareFileYieldsItsSpaceToTheCopyForARepair`.
+
+**Related.** The spare file of the active release likewise blocked the copy for a rollback to another running executable. The same fix covers that.

@@ -97,3 +97,28 @@ func TestRollbackNeedsTheVariantOfAServerThatReturnsDuringItsReread(t *testing.T
 	rollback.Wait().RequireFailure(t, 1, `cannot roll back to release "v1"`)
 	require.Equal(t, "v2", fleet.GetStatus().TargetRelease)
 }
+
+func TestSilentTrackerBlocksNoRollbackToManyVariants(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	for range 3 {
+		fleet.StartTracker()
+	}
+	fleet.StartOrigin("ams")
+	fleet.WaitUntilRegistered()
+	for _, tracker := range fleet.Trackers {
+		tracker.WaitForStderr("tracker started")
+	}
+	for _, name := range []string{"v1", "v2"} {
+		files, args := map[string][]byte{}, []string{"--name", name}
+		for _, label := range []string{"a", "b", "c", "d", "e", "f", "g"} {
+			files[label+"/model.bin"], args = []byte(name+label), append(args, "--variant", "gpu="+label+":"+label)
+		}
+		fleet.MustRun(append([]string{"publish", WriteFiles(t, files)}, args...)...)
+	}
+	fleet.Trackers[2].SendSignal(syscall.SIGSTOP)
+	defer fleet.Trackers[2].SendSignal(syscall.SIGCONT)
+	WaitUntil(t, "the other trackers commit a command", func() bool { return fleet.Run("resume").ExitCode == 0 })
+	fleet.MustRun("rollback", "v1")
+	require.Equal(t, "v1", fleet.GetStatus().TargetRelease)
+}

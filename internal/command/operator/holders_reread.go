@@ -54,7 +54,7 @@ type rollbackRereads struct {
 	pending    []*record.Release // the contents that the last checkVerified has found unverified
 	position   record.Position   // the retention position of the channel at that call
 
-	// The first checkVerified that has deferred the change sets these.
+	// The first deferChange sets these.
 	initial       record.Channel
 	startPosition record.Position // separates the records that initial includes from later ones
 	startTime     time.Time
@@ -66,8 +66,13 @@ func (r *rollbackRereads) checkVerified(channel *channelEdit, contents []*record
 	if len(r.pending) == 0 {
 		return nil
 	}
+	return r.deferChange(channel, time.Now())
+}
+
+// deferChange returns errDeferred for an edit of channel that began at startTime.
+func (r *rollbackRereads) deferChange(channel *channelEdit, startTime time.Time) error {
 	if r.position = getRetentionPosition(channel.Channel); r.isVerified == nil {
-		r.isVerified, r.initial, r.startPosition, r.startTime = map[manifest.Digest]bool{}, channel.Channel, channel.next.Position, time.Now()
+		r.isVerified, r.initial, r.startPosition, r.startTime = map[manifest.Digest]bool{}, channel.Channel, channel.next.Position, startTime
 		r.startPosition.Sequence, r.startPosition.Nonce = r.startPosition.Sequence-1, math.MaxUint64
 	}
 	return errDeferred

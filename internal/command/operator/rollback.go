@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
@@ -38,7 +39,9 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	}
 	heldPositions := map[string]map[string]record.Position{} // by variant, once a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
+	hasRenewedTimeout := false
 	edit := func(channel *channelEdit) (err error) {
+		startTime := time.Now()
 		if isNeeded, err := checkNeeded(channel); !isNeeded {
 			channel.next.Action = record.ActionConfirm
 			return err
@@ -53,21 +56,13 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 			}
 		}
 		// After a conflict, the other command may have displaced the release, or its content in another channel.
-		positions := listRetentionPositions(channel.next)
-		for _, content := range contents {
-			lease := leases.getLease(o.dialer, content.Variant)
-			if !lease.isOutdated(heldPositions[content.Variant], positions) {
-				continue
-			}
-			if err := o.checkHeld(ctx, content, positions, lease); err != nil {
-				lease.holders = nil // extendHistory repeats a refused change, which must not skip the check.
-				if isStillNeeded(content) {
-					return addVariantName(content.Variant, err)
-				}
-				contents = slices.DeleteFunc(slices.Clone(contents), func(other *record.Release) bool { return other == content })
-				continue
-			}
-			heldPositions[content.Variant] = positions
+		if contents, err = o.checkContentsHeld(ctx, contents, listRetentionPositions(channel.next), heldPositions, leases, isStillNeeded); err != nil {
+			return err
+		}
+		// A silent tracker delays the check of each variant. The next call reuses the results, within a new commandTimeout.
+		if len(contents) > 0 && !hasRenewedTimeout && time.Since(startTime) > commandTimeout/2 {
+			hasRenewedTimeout = true
+			return rereads.deferChange(channel, startTime)
 		}
 		channel.isLapsed = isLapsed
 		return channel.rollBackTo(*release, skipsRehash)
@@ -90,6 +85,27 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	}
 	o.warnOfUnmatchedServers(ctx, &rollout.Release)
 	return rollout, nil
+}
+
+// checkContentsHeld calls checkHeld for each of contents whose entry in heldPositions is outdated, and updates that.
+// It returns contents without those that lack a holder and are no longer needed.
+func (o *Operator) checkContentsHeld(ctx context.Context, contents []*record.Release, positions map[string]record.Position,
+	heldPositions map[string]map[string]record.Position, leases holderLeases, isStillNeeded func(*record.Release) bool,
+) (heldContents []*record.Release, _ error) {
+	for _, content := range contents {
+		if lease := leases.getLease(o.dialer, content.Variant); lease.isOutdated(heldPositions[content.Variant], positions) {
+			if err := o.checkHeld(ctx, content, positions, lease); err != nil {
+				lease.holders = nil // extendHistory repeats a refused change, which must not skip the check.
+				if isStillNeeded(content) {
+					return contents, addVariantName(content.Variant, err)
+				}
+				continue
+			}
+			heldPositions[content.Variant] = positions
+		}
+		heldContents = append(heldContents, content)
+	}
+	return heldContents, nil
 }
 
 // listContentsToCheck returns the contents of release for which a rollback in channel needs a holder. previous is its last result.
