@@ -196,16 +196,17 @@ func (p *pass) isRollbackDue() bool {
 	}
 	rollout := p.FindRollout(p.channel.Active.Position)
 	continuedPosition := p.channel.Active.ContinuedPosition
-	mayLackRollback := rollout.LacksHistory || rollout.PredatesCluster && (continuedPosition != record.Position{} || !p.predatesRecovery(rollout))
-	if rollout.Result == ResultSucceeded && !mayLackRollback {
-		return false // Only another history, or members that a recovery has omitted, can have started it.
+	// Otherwise only another history, or members that a recovery has omitted, can have started the rollback from this position.
+	mayLackRollback := rollout.Result != ResultSucceeded || rollout.LacksHistory || rollout.PredatesCluster && !p.predatesRecovery(rollout)
+	if !mayLackRollback && (!rollout.PredatesCluster || continuedPosition == record.Position{}) {
+		return false
 	}
 	hasFailed := rollout.Result == ResultNone && rollout.IsHalted()
 	if continued := p.FindRollout(continuedPosition); hasFailed || continued != nil && continued.Result == ResultRolledBack {
 		return true
 	}
 	isRollback := func(position record.Position) bool {
-		return position == rollback.Position || position == continuedPosition.GetPlanRollbackPosition()
+		return position == rollback.Position && mayLackRollback || position == continuedPosition.GetPlanRollbackPosition()
 	}
 	return slices.ContainsFunc(p.servers, func(server *Server) bool {
 		return isRollback(server.Report.RunningPosition) || isRollback(server.Report.AwaitedPosition) || isRollback(server.Report.FailedPosition)

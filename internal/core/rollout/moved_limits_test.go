@@ -65,3 +65,16 @@ func TestMovedSuccessRepeatsNoFailedHook(t *testing.T) {
 		require.False(t, actual.FindRollout(signed.Active.Position).HasHalt())
 	}
 }
+
+func TestRollbackByOmittedMembersChangesNoSuccessOfAMovedPlan(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	active := fleet.Channels["llm"].Active
+	fleet.Position.Epoch = 1
+	for position, expected := range map[record.Position]Result{active.Position: ResultSucceeded, active.ContinuedPosition: ResultRolledBack} {
+		var channel Channel
+		moved := channel.addRollout(active.Position, "v2")
+		moved.Result, moved.PredatesCluster, servers[1].Report.RunningPosition = ResultSucceeded, true, position.GetPlanRollbackPosition()
+		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+		require.Equal(t, expected, state.Channels["llm"].FindRollout(active.Position).Result, position)
+	}
+}
