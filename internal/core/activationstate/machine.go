@@ -100,6 +100,12 @@ func (m *Machine) applyCrash(wasHookRunning bool) {
 	m.recordFault(hookCrashCause)
 }
 
+// RecordUnstoredSuccess precedes the report of a hook's success that the disk lacks. The next
+// process would take a crash for a block snapshot, so that success must not count for the release.
+func (m *Machine) RecordUnstoredSuccess() {
+	m.recordFault("the success of the hook could not be stored, since the disk hangs")
+}
+
 // Stop precedes a clean exit, and follows the FinishAction of any running action.
 func (m *Machine) Stop() {
 	m.Attempt, m.HasExitedCleanly, m.SurvivedPositions = Attempt{}, m.IsObserved, nil

@@ -245,6 +245,9 @@ func (a *Activator) commitChanges() {
 		}
 		return err
 	})
+	if errors.Is(err, errHungWrite) && a.machine.HookState == fleetstatus.HookSucceeded && a.published.snapshot.Load().HookState != fleetstatus.HookSucceeded {
+		a.machine.RecordUnstoredSuccess()
+	}
 	if err != nil && *a.saveError.Load() == nil {
 		a.config.Logger.Warn("activation history not saved; a hook runs again after a restart", "error", err)
 	}

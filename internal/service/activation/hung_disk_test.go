@@ -88,6 +88,9 @@ func TestHungWriteAfterAHookFreesTheSlot(t *testing.T) {
 		running.Wait()
 		require.NoError(t, hangError)
 		require.Zero(t, report.AwaitedPosition)
+		if isHistoryHung { // A crash would now look like a block snapshot, and not count.
+			require.Contains(t, report.Fault, "could not be stored")
+		}
 		require.Equal(t, fleetstatus.HookSucceeded, server.openActivator().GetMachine().HookState)
 	}
 }
