@@ -56,16 +56,16 @@ func (o *Origin) listRetainedCopies(manifestDigest manifest.Digest) []replica.Ho
 
 // listReplicated implements piecestore.Options.ListReplicated.
 func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest.Digest) {
-	state, keptChannels, hasConsent := o.config.Ledger.GetLiveState(), map[manifest.Digest][]string{}, map[manifest.Digest]bool{}
+	state, keptChannels := o.config.Ledger.GetLiveState(), map[manifest.Digest][]string{}
 	for _, holding := range o.surveyAllPeers(ctx) {
 		digest := holding.ManifestDigest
 		isKept := holding.hasConsent() || holding.IsCurrentIn(state) && holding.IsComplete && holding.IsLasting
-		if hasConsent[digest] = hasConsent[digest] || holding.hasConsent(); isKept && !slices.Contains(keptChannels[digest], holding.Channel) {
+		if isKept && !slices.Contains(keptChannels[digest], holding.Channel) {
 			keptChannels[digest] = append(keptChannels[digest], holding.Channel)
 		}
 	}
 	for _, own := range o.plan.Load().ListRetained() {
-		if !hasConsent[own.ManifestDigest] && !slices.Contains(keptChannels[own.ManifestDigest], own.Channel) {
+		if !slices.Contains(keptChannels[own.ManifestDigest], own.Channel) {
 			delete(keptChannels, own.ManifestDigest)
 		}
 	}
@@ -75,10 +75,13 @@ func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest
 // confirmReplicated implements piecestore.Options.ConfirmReplicated.
 func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.Digest) (endEviction func()) {
 	holdings := slices.DeleteFunc(o.surveyAllPeers(ctx), func(holding peerHolding) bool { return holding.ManifestDigest != manifestDigest })
-	if slices.ContainsFunc(holdings, peerHolding.hasConsent) {
+	// A consent covers only the channels for which its origin has retained the release.
+	retained := slices.DeleteFunc(o.listRetainedCopies(manifestDigest), func(own replica.Holding) bool {
+		return slices.ContainsFunc(holdings, func(holding peerHolding) bool { return holding.hasConsent() && holding.Channel == own.Channel })
+	})
+	if len(retained) == 0 && slices.ContainsFunc(holdings, peerHolding.hasConsent) {
 		return o.beginConsentedEviction(manifestDigest)
 	}
-	retained := o.listRetainedCopies(manifestDigest)
 	if len(retained) == 0 { // The store's policy retains it as a delta base, or is ahead of the plan.
 		return o.confirmPeerCopy(ctx, holdings, "")
 	}
