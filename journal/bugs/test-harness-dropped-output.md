@@ -13,3 +13,5 @@ whether or not the test's goroutines have read them, and the harness ignored its
 **Test.** `TestCaptureKeepsOutputThatIsUnreadAtItsDeadline`.
 
 **Cost.** None.
+
+**A mistake.** The first commit wrote its test over `output_test.go`, which deleted `TestFailedOutputDoesNotFailACommittedCommand`. A model that checked the change found that, and the test is restored unchanged.

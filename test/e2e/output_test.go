@@ -1,38 +1,32 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// stalledWriter calls onFirstWrite during its first Write.
-type stalledWriter struct {
-	lockedBuffer
-
-	onFirstWrite func()
+// runWithFailingStdout runs an operator command for which every write to stdout fails.
+func (f *Fleet) runWithFailingStdout(args ...string) Result {
+	f.tb.Helper()
+	shellArgs := []string{"-c", `exec "$0" "$@" >/dev/full`, GetBinaryPath(f.tb)}
+	return StartWith(f.tb, StartOptions{BinaryPath: "/bin/sh"}, slices.Concat(shellArgs, args, []string{"--credentials", f.OperatorCredentials}, f.listTrackerArgs())...).Wait()
 }
 
-func (w *stalledWriter) Write(data []byte) (int, error) {
-	if w.String() == "" {
-		w.onFirstWrite()
-	}
-	return w.lockedBuffer.Write(data)
-}
-
-func TestCaptureKeepsOutputThatIsUnreadAtItsDeadline(t *testing.T) {
+func TestFailedOutputDoesNotFailACommittedCommand(t *testing.T) {
 	t.Parallel()
-	stalled, resumed := make(chan struct{}), make(chan struct{})
-	output := &stalledWriter{onFirstWrite: func() { close(stalled); <-resumed }}
-	pipe := openOutputPipe(t, output)
-	_, err := pipe.writer.WriteString("first ")
-	require.NoError(t, err)
-	<-stalled
-	_, err = pipe.writer.WriteString("second")
-	require.NoError(t, err)
-
-	pipe.interruptCopy()
-	close(resumed)
-	pipe.drainAndClose()
-	require.Equal(t, "first second", output.String())
+	fleet := startHookedFleet(t, 1)
+	source := WriteRelease(t, 1, smallSize)
+	fleet.runWithFailingStdout("publish", source, "--name", "v1", "--dry-run").RequireFailure(t, 1, "no space left")
+	result := fleet.runWithFailingStdout("publish", source, "--name", "v1", "--wait").RequireSuccess(t)
+	require.Contains(t, result.Stderr, "the output is incomplete")
+	fleet.RequireActive(source)
+	fleet.runWithFailingStdout("limit", "--site-link", "1Gbit", "--json").RequireFailure(t, 1, "whose outcome is succeeded", "no space left")
+	require.Contains(t, fleet.MustRun("limit").Stdout, "1 Gbit")
+	for _, command := range []string{"limit", "status", "trackers"} {
+		fleet.runWithFailingStdout(command).RequireFailure(t, 1, "no space left")
+	}
+	fleet.breakHooks("v2", 1)
+	fleet.runWithFailingStdout("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait").RequireFailure(t, 1, "hook")
 }
