@@ -76,6 +76,7 @@ type gossip struct {
 	continuity                *record.Continuity
 	merged                    mergedSet
 	answersRequested          wakeup.Signal // by a peer, for isolationDetector.collectRequestedAnswers
+	forwardLimit              atomic.Uint32 // the largest of the requests since the last round of that collection
 	hasLoggedConflict         atomic.Bool
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
@@ -132,18 +133,20 @@ func (g *gossip) run(ctx context.Context) {
 // new as the peer's, or nil if the exchange failed. An empty peer.Name matches any other node.
 func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *agentpb.GossipResponse {
 	if wakeup.IsClosed(g.recordConfirmed) {
-		return g.exchangeAnswers(ctx, peer, 0, false)
+		return g.exchangeAnswers(ctx, peer, 0, 0)
 	}
-	return g.exchangeAnswers(ctx, peer, time.Since(g.startedAt), false)
+	return g.exchangeAnswers(ctx, peer, time.Since(g.startedAt), 0)
 }
 
 // exchangeAnswers is exchangeRecords, and requests the answers of up to maxAge that the peer has received.
-func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxAge time.Duration, needsMoreAnswers bool) *agentpb.GossipResponse {
+// collectionDepth is the number of relays in sequence, beginning with the peer, that may collect more answers.
+func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxAge time.Duration, collectionDepth uint32) *agentpb.GossipResponse {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	request := &agentpb.GossipRequest{
 		Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone(),
-		TrackerAddresses: g.session.ListFleetTrackerAddresses(), MaxAnswerAgeMilliseconds: maxAge.Milliseconds(), NeedsMoreAnswers: needsMoreAnswers,
+		TrackerAddresses: g.session.ListFleetTrackerAddresses(), MaxAnswerAgeMilliseconds: maxAge.Milliseconds(),
+		NeedsMoreAnswers: collectionDepth > 0, ForwardLimit: max(collectionDepth, 1) - 1,
 	}
 	if !g.session.IsConnected() {
 		request.MembersDigest = new(g.peers.getMembersDigest())
@@ -221,6 +224,10 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 		g.peers.encodeMembers(response)
 	}
 	if request.GetNeedsMoreAnswers() {
+		limit := min(request.GetForwardLimit(), maxCollectionDepth-1)
+		for largest := g.forwardLimit.Load(); largest < limit; largest = g.forwardLimit.Load() {
+			g.forwardLimit.CompareAndSwap(largest, limit)
+		}
 		g.answersRequested.Notify()
 	}
 	g.lastCaller.Store(new(request.GetAddress()))

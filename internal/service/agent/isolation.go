@@ -31,6 +31,8 @@ const (
 	maxVotersPerRound        = 8
 	// collectionPeriod is the time in which a peer asks every voter on behalf of others.
 	collectionPeriod = gossipInterval * record.MaxVoterCount / maxVotersPerRound
+	// maxCollectionDepth bounds the relays between a server and the voters, so that collectors do not sustain each other.
+	maxCollectionDepth = 4
 )
 
 // isolationDetector decides activationstate.Inputs.IsIsolated.
@@ -130,9 +132,12 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 				targets = responders.addSoleResponder(targets)
 			}
 			for _, peer := range targets {
-				needsMoreAnswers := roundCount > 0
+				var collectionDepth uint32
+				if roundCount > 0 {
+					collectionDepth = maxCollectionDepth
+				}
 				exchanges.Go(func() {
-					if d.requestAnswer(ctx, peer, needsMoreAnswers) {
+					if d.requestAnswer(ctx, peer, collectionDepth) {
 						responders.last.Store(&peer)
 						onChange()
 					}
@@ -188,6 +193,7 @@ func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
 	defer exchanges.Wait()
 	roundCount, lastRoundAt := 0, time.Time{}
 	for d.gossip.answersRequested.Wait(ctx) {
+		forwardLimit := d.gossip.forwardLimit.Swap(0)
 		if d.isNeeded.Load() && len(d.selectTargets(0)) > 0 {
 			continue // run asks them.
 		}
@@ -195,8 +201,14 @@ func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
 			roundCount = 0
 		}
 		lastRoundAt = time.Now()
-		for _, peer := range d.selectCollectionTargets(roundCount) {
-			exchanges.Go(func() { d.requestAnswer(ctx, peer, false) })
+		targets, collectionDepth := d.selectCollectionTargets(roundCount), uint32(0)
+		// In a large fleet, forwarded requests would multiply, and every recipient would ask the origins.
+		if peers := slices.Concat(d.gossip.peers.listPeers()); forwardLimit > 0 && roundCount > 0 && len(peers) < smallFleetSize &&
+			!d.hasEnoughAnswers(d.buildPoll(firstMaxAnswerDelay, nil)) {
+			targets, collectionDepth = peers, forwardLimit
+		}
+		for _, peer := range targets {
+			exchanges.Go(func() { d.requestAnswer(ctx, peer, collectionDepth) })
 		}
 		wakeup.Sleep(ctx, gossipInterval)
 	}
@@ -219,9 +231,9 @@ func (d *isolationDetector) selectCollectionTargets(roundCount int) []topology.M
 	return listDistinct(append(targets, voters...))
 }
 
-func (d *isolationDetector) requestAnswer(ctx context.Context, peer topology.Member, needsMoreAnswers bool) (hasAnswered bool) {
+func (d *isolationDetector) requestAnswer(ctx context.Context, peer topology.Member, collectionDepth uint32) (hasAnswered bool) {
 	requestedAt := time.Now()
-	response := d.gossip.exchangeAnswers(ctx, peer, maxAnswerAge, needsMoreAnswers)
+	response := d.gossip.exchangeAnswers(ctx, peer, maxAnswerAge, collectionDepth)
 	if response != nil {
 		d.gossip.merged.addAnswers(response, requestedAt, response.GetHasLostDisk())
 	}

@@ -171,7 +171,7 @@ func TestOnlyARecentAnswerShowsThatAVoterIsContinuous(t *testing.T) {
 		detector := newIsolationDetector(self, func() bool { return true })
 		requestAnswer := func(from, to *gossip) {
 			time.Sleep(time.Second)
-			require.True(t, newIsolationDetector(from, nil).requestAnswer(t.Context(), to.peers.getSelf(), false))
+			require.True(t, newIsolationDetector(from, nil).requestAnswer(t.Context(), to.peers.getSelf(), 0))
 		}
 		relayAnswer := func() {
 			requestAnswer(relay, voter)

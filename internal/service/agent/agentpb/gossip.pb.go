@@ -39,8 +39,10 @@ type GossipRequest struct {
 	MembersDigest *uint64 `protobuf:"fixed64,70,opt,name=members_digest,json=membersDigest,proto3,oneof" json:"members_digest,omitempty"`
 	// Asks the peer to collect answers for the caller's next request, since it may reach nodes that the caller does not.
 	NeedsMoreAnswers bool `protobuf:"varint,6,opt,name=needs_more_answers,json=needsMoreAnswers,proto3" json:"needs_more_answers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With needs_more_answers: how many times in sequence that request may be forwarded.
+	ForwardLimit  uint32 `protobuf:"varint,7,opt,name=forward_limit,json=forwardLimit,proto3" json:"forward_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -120,6 +122,13 @@ func (x *GossipRequest) GetNeedsMoreAnswers() bool {
 		return x.NeedsMoreAnswers
 	}
 	return false
+}
+
+func (x *GossipRequest) GetForwardLimit() uint32 {
+	if x != nil {
+		return x.ForwardLimit
+	}
+	return 0
 }
 
 // GossipResponse completes the exchange.
@@ -325,7 +334,7 @@ var File_internal_service_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\xc3\x02\n" +
+	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\xe8\x02\n" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
@@ -333,7 +342,8 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12=\n" +
 	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\x12*\n" +
 	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01\x12,\n" +
-	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswersB\x11\n" +
+	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswers\x12#\n" +
+	"\rforward_limit\x18\a \x01(\rR\fforwardLimitB\x11\n" +
 	"\x0f_members_digest\"\xf5\x03\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
