@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -64,4 +65,48 @@ func TestServerOfALargeFleetConfirmsASwitchThroughTwoRelays(t *testing.T) {
 		isConfirmed = waitForPeerConfirmation(detector, new(peerConfirmation), 5*time.Minute)
 	})
 	knownissue.ExpectFailure(t, "in a fleet of over 32 nodes, a server without hooks that is two relays from the voters activates no release", !isConfirmed)
+}
+
+// countTimelyConfirmations gives each of names a pending switch in turn, and returns how many are confirmed within two minutes before
+// the first that is not. The racks r0 to r4 are a site whose only link to the other 35 servers is r0:0.
+func countTimelyConfirmations(t *testing.T, names []string) (confirmedCount int) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		network, detectors := newTestNetwork(t, 12, 5, fakeSession{}), map[string]*isolationDetector{}
+		isInSite := func(name string) bool { return name[2] == ':' && name < "r5" }
+		for name, node := range network.nodes {
+			network.giveRecord(name, 1)
+			close(node.recordConfirmed)
+			detectors[name] = newIsolationDetector(node, func() bool { return true })
+			callPeer := node.callPeer
+			node.callPeer = func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+				if isInSite(name) != isInSite(address) && name != "r0:0" && address != "r0:0" {
+					return nil, context.DeadlineExceeded
+				}
+				return callPeer(ctx, address, request)
+			}
+		}
+		network.startAll(func(node *gossip, ctx context.Context) { detectors[node.peers.selfName].run(ctx, func() {}) })
+		for _, name := range names {
+			detectors[name].checkIsolation(false, true)
+			if !waitForPeerConfirmation(detectors[name], new(peerConfirmation), 2*maxAnswerAge) {
+				return
+			}
+			detectors[name].checkIsolation(false, false)
+			confirmedCount++
+		}
+	})
+	return confirmedCount
+}
+
+// The peers of a round are random, so one server may find the relay, but not all 20.
+func TestLateServersOfALargeFleetFindTheOnlyRelayOfTheirSite(t *testing.T) {
+	require.Equal(t, 1, countTimelyConfirmations(t, []string{"r0:0"}), "the relay itself reaches a quorum")
+	var names []string
+	for index := range 20 {
+		names = append(names, fmt.Sprintf("r%d:%d", 1+index/5, index%5))
+	}
+	confirmedCount := countTimelyConfirmations(t, names)
+	t.Logf("%d of %d servers were confirmed before the first timeout", confirmedCount, len(names))
+	knownissue.ExpectFailure(t, "a server that finishes after the rest of its site waits minutes, since it seldom asks the only relay", confirmedCount < len(names))
 }
