@@ -2,7 +2,7 @@
 
 **Found by.** A model, as an independent tester, with real processes.
 
-**How it showed.** On ext4 with `data=journal`, a damaged executable that ran stayed under `current` with `disk is full`, although its unused spare file had the space for the copy.
+**How it showed.** On ext4 with `data=journal`, a damaged executable that ran stayed under `current` with `disk is full`, although its unused spare file had the space for the copy. The spare file of the active release blocked a rollback to a running executable in the same way.
 
 **Cause.** [Spare files](running-executable-blocked-rollback.md) yielded only to a reservation, and a copy reserves nothing. That fix introduced the bug.
 
@@ -10,6 +10,6 @@
 
 **Cost.** A repair on a nearly full disk removes the spare files of rollback releases too, as a download does.
 
-**Test.** `TestSpareFileYieldsItsSpaceToTheCopyForARepair`.
+**Tests.** `TestSpareFileYieldsItsSpaceToTheCopyForARepair`, `TestSpareFileOfTheActiveReleaseYieldsItsSpaceToTheCopyOfARunningExecutable`.
 
 **Related.** The spare file of the active release likewise blocked the copy for a rollback to another running executable. The same fix covers that.

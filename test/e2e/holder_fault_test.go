@@ -29,7 +29,7 @@ func startFleetWithSoleHolder(t *testing.T, model []byte) (*Fleet, volume) {
 // waitForLossOfFirstRelease returns once fewer than holderCount nodes hold v1.
 func waitForLossOfFirstRelease(t *testing.T, fleet *Fleet, holderCount int) {
 	t.Helper()
-	WaitUntil(t, "v1 has lost a holder", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", holderCount), "v1") })
+	WaitUntil(t, "v1 has lost a holder", func() bool { return !slices.Contains(listHeldReleases(t, fleet, holderCount), "v1") })
 }
 
 // evictFiles removes the files that match pattern from the page cache, from which a node could serve an intact piece.

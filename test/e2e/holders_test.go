@@ -28,7 +28,7 @@ func publishSequence(t *testing.T, fleet *Fleet, first, last byte, sizeBytes int
 func waitForHolders(t *testing.T, fleet *Fleet, holderCount int, names ...string) {
 	t.Helper()
 	WaitUntil(t, fmt.Sprint(holderCount, " nodes hold ", names), func() bool {
-		held := listHeldReleases(t, fleet, "default", holderCount)
+		held := listHeldReleases(t, fleet, holderCount)
 		return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(held, name) })
 	})
 }

@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/internal/core/fleetstatus"
 )
 
 func TestRollbackOmitsNoRereadWhileTheTrackerIsSilent(t *testing.T) {
@@ -78,15 +82,33 @@ func TestRollbackNeedsNoVariantOfAServerThatHasJustCrashed(t *testing.T) {
 func TestRollbackNeedsTheVariantOfAServerThatReturnsDuringItsReread(t *testing.T) {
 	t.Parallel()
 	fleet := startMixedFleetWithoutOrigin(t, false)
+	var result Result
+	// A stalled machine can exceed the timeout of the reread, which refuses the rollback for the other variant.
+	WaitUntil(t, "the reread of variant gpu=h100 outlasts the return of agent-2", func() bool {
+		var hasRequestedReread bool
+		result, hasRequestedReread = rollBackWhileServerReturns(t, fleet)
+		return result.ExitCode == 0 || hasRequestedReread && !strings.Contains(result.Stderr, "variant gpu=h100: ")
+	})
+	result.RequireFailure(t, 1, `variant gpu=a100: cannot roll back to release "v1"`)
+	require.Equal(t, "v2", fleet.GetStatus().TargetRelease)
+}
+
+// rollBackWhileServerReturns runs a rollback to v1 that begins while agent-2 is absent. The other agents answer no reread until it has returned.
+func rollBackWhileServerReturns(t *testing.T, fleet *Fleet) (result Result, hasRequestedReread bool) {
+	t.Helper()
 	returning, holders := fleet.Agents[1], slices.Delete(slices.Clone(fleet.Agents), 1, 2)
 	returning.Stop()
-	// If either delay is too short, the rollback needs the variant from its start, with the same result.
-	time.Sleep(fleetstatus.AbsenceTimeout + time.Second)
+	WaitUntil(t, "v1 needs only variant gpu=h100", func() bool {
+		return slices.Contains(listHeldReleases(t, fleet, len(holders)), "v1")
+	})
 	for _, holder := range holders {
-		holder.SendSignal(syscall.SIGSTOP) // This prolongs the reread.
+		holder.SendSignal(syscall.SIGSTOP)
 	}
 	rollback := fleet.StartCommand("rollback", "v1")
-	time.Sleep(time.Second)
+	WaitUntil(t, "the rollback requests a reread or exits", func() bool {
+		hasRequestedReread = slices.ContainsFunc(holders, func(holder *Node) bool { return hasTCPConnection(t, rollback, holder.Address) })
+		return hasRequestedReread || !rollback.IsRunning()
+	})
 	returning.Start()
 	WaitUntil(t, "agent-2 is reachable", func() bool {
 		return slices.ContainsFunc(fleet.GetStatus().Servers, func(server ServerStatus) bool { return server.Name == returning.Name && server.State != "unreachable" })
@@ -94,8 +116,28 @@ func TestRollbackNeedsTheVariantOfAServerThatReturnsDuringItsReread(t *testing.T
 	for _, holder := range holders {
 		holder.SendSignal(syscall.SIGCONT)
 	}
-	rollback.Wait().RequireFailure(t, 1, `cannot roll back to release "v1"`)
-	require.Equal(t, "v2", fleet.GetStatus().TargetRelease)
+	return rollback.Wait(), hasRequestedReread
+}
+
+// hasTCPConnection reports whether process has a socket whose remote address is the IPv4 address and port in address.
+func hasTCPConnection(t *testing.T, process *Process, address string) bool {
+	t.Helper()
+	const remoteAddressColumn, inodeColumn = 2, 9
+	remote := netip.MustParseAddrPort(address)
+	remoteText := fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(remote.Addr().AsSlice()), remote.Port())
+	table, err := os.ReadFile("/proc/net/tcp")
+	require.NoError(t, err)
+	descriptorPaths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", process.GetPID()))
+	require.NoError(t, err)
+	for row := range strings.Lines(string(table)) {
+		if columns := strings.Fields(row); columns[remoteAddressColumn] == remoteText && slices.ContainsFunc(descriptorPaths, func(path string) bool {
+			target, _ := os.Readlink(path) // The process may have closed the descriptor.
+			return target == "socket:["+columns[inodeColumn]+"]"
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func TestSilentTrackerBlocksNoRollbackToManyVariants(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// listHeldReleases returns the names of the releases of channel that at least holderCount nodes hold, in ascending order.
-func listHeldReleases(t *testing.T, fleet *Fleet, channel string, holderCount int) (names []string) {
+// listHeldReleases returns the names of the releases of the default channel that at least holderCount nodes hold, in ascending order.
+func listHeldReleases(t *testing.T, fleet *Fleet, holderCount int) (names []string) {
 	t.Helper()
 	var history struct {
 		Releases []struct {
@@ -21,7 +21,7 @@ func listHeldReleases(t *testing.T, fleet *Fleet, channel string, holderCount in
 			HolderCount int    `json:"holder_count"`
 		} `json:"releases"`
 	}
-	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("releases", "--json", "--channel", channel).Stdout), &history))
+	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("releases", "--json").Stdout), &history))
 	for _, release := range history.Releases {
 		if release.HolderCount >= holderCount {
 			names = append(names, release.Name)
@@ -38,7 +38,7 @@ func waitForHeldReleases(t *testing.T, fleet *Fleet, expectedNames ...string) {
 	fleet.Origins[0].Start()
 	fleet.Origins[0].WaitForStderr("release sealed")
 	WaitUntil(t, fmt.Sprint("the origin holds exactly ", expectedNames), func() bool {
-		return slices.Equal(expectedNames, listHeldReleases(t, fleet, "default", 1))
+		return slices.Equal(expectedNames, listHeldReleases(t, fleet, 1))
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/knownissue"
 )
@@ -35,21 +36,32 @@ func denyDeviceAccess(t *testing.T, directory string) {
 // replaceRunningRelease returns an open release that is no longer active, and whose executable is running on ext4 with data=journal.
 func replaceRunningRelease(t *testing.T) (previous *download) {
 	t.Helper()
-	program, err := os.ReadFile("/bin/cat")
-	require.NoError(t, err)
 	store := openStore(t, mountFileSystem(t, "-o", "loop,data=journal", createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
 	denyDeviceAccess(t, store.directory)
-	previous = installRelease(t, store, newFixture(content{"cat.sh": program}))
+	previous = installRelease(t, store, newFixture(content{"cat.sh": readCatProgram(t)}))
 	installRelease(t, store, newModelFixture(2))
-	command := exec.CommandContext(context.Background(), previous.getPath("cat.sh"))
+	previous.startCatProgram(t)
+	return previous
+}
+
+func readCatProgram(t *testing.T) []byte {
+	t.Helper()
+	program, err := os.ReadFile("/bin/cat")
+	require.NoError(t, err)
+	return program
+}
+
+// startCatProgram runs the file cat.sh of d until the test ends.
+func (d *download) startCatProgram(t *testing.T) {
+	t.Helper()
+	command := exec.CommandContext(context.Background(), d.getPath("cat.sh"))
 	command.Args = []string{"cat"}
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) })
 	// One page stays mapped, regardless of the progress of command and of memory pressure.
-	require.NoError(t, unix.Mlock(mapFile(t, previous.getPath("cat.sh"))[:1]))
-	return previous
+	require.NoError(t, unix.Mlock(mapFile(t, d.getPath("cat.sh"))[:1]))
 }
 
 // rereadUntilFault returns nil once d is sealed again.
@@ -161,4 +173,34 @@ func TestSpareFileYieldsItsSpaceToTheCopyForARepair(t *testing.T) {
 	require.ErrorIs(t, active.checkSpaceForCopy(0, true), unix.ENOSPC, "a reread uses the spare file itself")
 	require.NoError(t, active.beginReplacement(0))
 	require.False(t, active.hasSpareFile(0))
+}
+
+func TestSpareFileOfTheActiveReleaseYieldsItsSpaceToTheCopyOfARunningExecutable(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const programSize = 8 * mebibyte
+	for name, isClosed := range map[string]bool{"copy at the close": true, "copy at the reread": false} {
+		t.Run(name, func(t *testing.T) {
+			store := openStore(t, mountFileSystem(t, "-o", "loop,data=journal", createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
+			denyDeviceAccess(t, store.directory)
+			previous := installRelease(t, store, newFixture(content{"cat.sh": append(readCatProgram(t), generateBytes(1, programSize)...)}))
+			require.NoError(t, store.removeSpareFiles(t.Context(), store.measureSpareFiles())) // as in TestSpareFileYieldsItsSpaceToARelease
+			active := installRelease(t, store, newFixture(content{"program.sh": append([]byte(elf.ELFMAG), generateBytes(2, testReserveBytes+programSize)...)}))
+			require.True(t, active.hasSpareFile(0))
+			store.SetPolicy(newPolicy(retention.ClassRollback, listDigestsOf(previous)...))
+			previous.startCatProgram(t)
+			fillFileSystem(t, store, programSize/2)
+
+			mappedInode := mustStatFile(t, previous.getPath("cat.sh")).inode
+			if isClosed {
+				require.NoError(t, previous.Close())
+				require.NotEqual(t, mappedInode, mustStatFile(t, previous.getPath("cat.sh")).inode, "Close has not copied the running executable")
+				previous = openDownload(t, store, previous.fixture)
+			}
+			require.NoError(t, previous.rereadUntilFault())
+			previous.activate()
+			require.NotEqual(t, mappedInode, mustStatFile(t, previous.getPath("cat.sh")).inode, "the blocks of the mapped file were never reread")
+		})
+	}
 }
