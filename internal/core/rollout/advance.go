@@ -209,6 +209,9 @@ func (p *pass) isRollbackDue() bool {
 		return position == rollback.Position && mayLackRollback || position == continuedPosition.GetPlanRollbackPosition()
 	}
 	return slices.ContainsFunc(p.servers, func(server *Server) bool {
+		if rollout.Result == ResultSucceeded && isRecoveredAfter(server.RecordPosition, p.fleet.Position) {
+			return false // Its side has recovered without these trackers.
+		}
 		return isRollback(server.Report.RunningPosition) || isRollback(server.Report.AwaitedPosition) || isRollback(server.Report.FailedPosition)
 	})
 }

@@ -138,9 +138,22 @@ func (p *pass) restoreEntries(rollout *Rollout, encoded *trackerpb.RolloutChange
 			rollout.Entries[name] = entry
 		}
 	}
-	if !hasOwnHalt && len(halting) > 0 {
+	if len(halting) > 0 && (!hasOwnHalt || p.outranksOwnHalt(halted, halting)) {
 		p.markHalting(halted, halting)
 	}
+}
+
+// outranksOwnHalt reports whether the plan of rollout has halted on a silence, and omitted members on the reported failures in halting, which still count.
+// The partition before a recovery explains that silence, so its end must not end both halts.
+func (p *pass) outranksOwnHalt(rollout *Rollout, halting []Failure) bool {
+	failures := p.listFailures(p.fleet, p.name, rollout)
+	isReported := func(marked Failure) bool {
+		return slices.ContainsFunc(failures, func(failure Failure) bool {
+			return failure.NodeName == marked.NodeName && failure.Cause != "" && !failure.IsRetrying
+		})
+	}
+	return p.predatesRecovery(rollout) && findPlan(p.channel, rollout.Position) != nil && countFunc(halting, isReported) == len(halting) &&
+		slices.ContainsFunc(failures, func(failure Failure) bool { return failure.IsHalting && failure.Cause == "" })
 }
 
 // restoreReachedStep advances the plan of rollout to stepIndex. An earlier cluster may have granted each unreachable server up to that step.

@@ -32,6 +32,9 @@ func (p *pass) applyClearHalt() {
 				continue
 			}
 			isUnreachable := entry.isMonitored() && (p.byName[name] == nil || !p.byName[name].IsReachable)
+			if entry.Phase == PhaseObserved && entry.Cause == "" && (entry.IsSilent() || isUnreachable) && !p.isUnhealthy(rollout, name) {
+				entry.RecordPosition = record.Position{} // Its failure has ended, so isAcceptedFailure must be false.
+			}
 			if entry.Cause, entry.IsRetry = "", false; entry.Phase == PhaseFailed || entry.IsSilent() || isUnreachable || p.isUnhealthy(rollout, name) {
 				entry.Phase, entry.Presence, entry.HasLostDisk = PhaseExcused, PresenceReporting, false
 			}

@@ -200,6 +200,10 @@ func (p *pass) listPlanHaltCauses(rollout *Rollout, failures []Failure) []Failur
 	if len(failures) > rollout.ToleratedCount || rollout.keepsHalt(failures) {
 		return failures
 	}
+	// Without a failure of a server that has joined, only a scale-in makes failures a majority after the success.
+	if rollout.Result == ResultSucceeded && !slices.ContainsFunc(failures, func(failure Failure) bool { return failure.HasJoined }) {
+		return nil
+	}
 	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.
 	// A departed server and its replacement count as one.
 	members := map[string]topology.Member{}

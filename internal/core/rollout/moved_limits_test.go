@@ -78,3 +78,30 @@ func TestRollbackByOmittedMembersChangesNoSuccessOfAMovedPlan(t *testing.T) {
 		require.Equal(t, expected, state.Channels["llm"].FindRollout(active.Position).Result, position)
 	}
 }
+
+func TestExcusedSilenceAfterASuccessfulRetryWithholdsNoMovedRelease(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	signed, silent := fleet.Channels["llm"], &servers[0]
+	signed.HaltClearedPosition = newTestRelease("", 4).Position
+	fleet.Channels["llm"] = signed
+	silent.Report = Report{RunningName: "discarded", RunningPosition: newTestRelease("", 5).Position, IsLoaded: true, MaxReloadPercent: 100}
+	var channel Channel
+	channel.addRollout(signed.Active.ContinuedPosition, "v2").Entries[silent.Name] = Entry{
+		Phase: PhaseObserved, Presence: PresenceLost, RecordPosition: newTestRelease("", 3).Position,
+	}
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	require.Equal(t, BlockNone, state.Channels["llm"].FindBlock(signed, signed.Active, silent.Member, silent.Report))
+}
+
+func TestFailuresOfMostServersHaltASuccessIfTheyHaveJoinedSinceThen(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	fleet.Channels["llm"].Plan.MaxFailureCount = 2
+	var channel Channel
+	succeeded := channel.addRollout(fleet.Position, "v2")
+	succeeded.Result, succeeded.StepIndex = ResultSucceeded, 1
+	for _, server := range servers {
+		succeeded.Entries[server.Name] = Entry{Phase: PhaseFailed, Cause: "exit status 1", HasJoined: true, Location: server.Location}
+	}
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	require.Equal(t, HaltFailed, state.Channels["llm"].FindRollout(fleet.Position).Halt)
+}

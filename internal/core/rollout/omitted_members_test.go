@@ -23,8 +23,14 @@ func TestLogStartsFromNoStateOfMembersThatARecoveryHasOmitted(t *testing.T) {
 // advanceAfterForeignRollback returns the state after a plan's success, and a server that reports the plan's rollback.
 // recoveryCount is the number of recoveries since the plan's start.
 func advanceAfterForeignRollback(lacksHistory bool, recoveryCount uint64) (State, record.State, Server) {
+	return advanceAfterRollback(lacksHistory, recoveryCount, 0)
+}
+
+// advanceAfterRollback is advanceAfterForeignRollback for a server whose record has serverEpoch.
+func advanceAfterRollback(lacksHistory bool, recoveryCount, serverEpoch uint64) (State, record.State, Server) {
 	fleet, servers := newLargeFleet()
-	fleet.Position.Epoch = recoveryCount
+	servers[1].RecordPosition = fleet.Position
+	fleet.Position.Epoch, servers[1].RecordPosition.Epoch = recoveryCount, serverEpoch
 	active := fleet.Channels["llm"].Active
 	fleet.Channels["llm"] = record.Channel{Active: active, Plan: &record.Plan{
 		ReleasePosition: active.Position, Steps: []record.Step{{{Server: servers[0].Name}}}, Fallback: newTestRelease("v1", 1), RollsBack: true,
@@ -47,6 +53,11 @@ func TestRollbackByOmittedMembersChangesNoSuccessWithAKnownHistory(t *testing.T)
 func TestRollbackThatRestoredTrackersHaveLostOutranksTheirSuccess(t *testing.T) {
 	state, fleet, _ := advanceAfterForeignRollback(false, 0)
 	require.Equal(t, ResultRolledBack, state.Channels["llm"].FindRollout(fleet.Position).Result)
+}
+
+func TestRollbackByARecoveredSideChangesNoSuccessOfTheOther(t *testing.T) {
+	state, fleet, _ := advanceAfterRollback(false, 0, 1)
+	require.Equal(t, ResultSucceeded, state.Channels["llm"].FindRollout(fleet.Position).Result)
 }
 
 func TestServerThatOmittedMembersHaveRolledBackActivatesTheSucceededRelease(t *testing.T) {

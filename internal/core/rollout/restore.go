@@ -41,7 +41,12 @@ func (p *pass) continuePlanLimits() {
 
 // predatesRecovery reports whether a recovery has followed the start of rollout, so that omitted members may have continued it.
 func (p *pass) predatesRecovery(rollout *Rollout) bool {
-	return record.Position{Generation: p.fleet.Position.Generation, Epoch: p.fleet.Position.Epoch}.Compare(rollout.Position) > 0
+	return isRecoveredAfter(p.fleet.Position, rollout.Position)
+}
+
+// isRecoveredAfter reports whether the generation and the epoch of position have begun after earlier.
+func isRecoveredAfter(position, earlier record.Position) bool {
+	return record.Position{Generation: position.Generation, Epoch: position.Epoch}.Compare(earlier) > 0
 }
 
 // keepsMovedHalt reports whether the failures that have halted earlier still halt its moved plan.

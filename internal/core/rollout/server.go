@@ -88,6 +88,8 @@ type Server struct {
 	RemovalPosition record.Position
 	// JoinPosition is that of the newest record when the leader saw the server join the fleet, or zero.
 	JoinPosition record.Position
+	// RecordPosition is that of the record from which the server has derived Report, or zero.
+	RecordPosition record.Position
 	// SilentTime is how long a tracker has listened without receiving a report.
 	SilentTime time.Duration
 	// RequestTime is how long Report.AwaitedPosition has had its value.

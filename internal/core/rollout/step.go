@@ -267,6 +267,9 @@ func (p *pass) markSucceeded(rollout *Rollout, lastStepIndex int) {
 			rollout.Entries[name] = Entry{Phase: entry.Phase, Presence: entry.Presence, IsExempt: entry.Phase == PhaseObserved, Location: entry.Location}
 		case PhaseUnknown:
 			delete(rollout.Entries, name)
+		default:
+			entry.HasJoined = false // The success has tolerated its failure.
+			rollout.Entries[name] = entry
 		}
 	}
 	p.updateHalts()

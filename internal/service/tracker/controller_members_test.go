@@ -43,6 +43,18 @@ func TestCleanExitBehindAFollowerIsNoSilence(t *testing.T) {
 	}
 }
 
+func TestRelayedReportHasTheRecordPositionOfItsServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader, follower := newFixture(t), newFixture(t)
+		server, expected := newFakeNode("server", "192.0.2.3:1"), record.Position{Generation: 1, Epoch: 1, Sequence: 1}
+		server.details.RecordPosition = record.EncodePosition(expected)
+		follower.connect(server)
+		follower.advance(minCatchUpTime)
+		leader.relayFrom(follower)
+		require.Equal(t, expected, leader.getOnlyControlledServer(leader.startedAt).RecordPosition)
+	})
+}
+
 func TestNewLeaderLearnsOfTheServersThatNoMemberReaches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leader, follower := newFixture(t), newFixture(t)

@@ -108,7 +108,7 @@ func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.Relay
 			continue
 		}
 		status := &trackerpb.NodeStatus{
-			Member: entry, Details: &trackerpb.Details{Channels: known.lastReport.details.GetChannels()},
+			Member: entry, Details: &trackerpb.Details{Channels: known.lastReport.details.GetChannels(), RecordPosition: known.lastReport.details.GetRecordPosition()},
 			SilentMilliseconds: t.measureSilence(known.lastReport, now).Milliseconds(), InstanceId: known.lastReport.instanceID,
 			FollowsCleanExit: known.lastReport.followsCleanExit,
 		}

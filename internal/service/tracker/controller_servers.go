@@ -93,7 +93,7 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 			Member: member.ToTopologyMember(), HasReport: status.details != nil, IsReachable: isReachable,
 			HasDeparted: member.GetHasDeparted() && !isReachable || hasLeft, HasLeft: hasLeft, JoinPosition: listed.joinPosition,
 			SilentTime: min(t.measureSilence(status, now), listeningTime), FollowsCleanExit: status.followsCleanExit, RemovalPosition: listed.removalPosition,
-			HasExited: t.controller.legacyProcessStates[member.GetName()] == processEnded,
+			HasExited: t.controller.legacyProcessStates[member.GetName()] == processEnded, RecordPosition: record.DecodePosition(status.details.GetRecordPosition()),
 		}
 		for _, activation := range t.listActivations(member, status) {
 			server.Report, server.HealthyTime, server.RequestTime = activation.Report, status.measureHealthyTime(activation), activation.measureRequestTime(now)
