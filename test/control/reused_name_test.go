@@ -41,6 +41,28 @@ func TestReplacementOfACordonedAndRemovedServerPassesNoHalt(t *testing.T) {
 	}))
 }
 
+func TestRestartedReplacementOfARemovedServerPassesNoHalt(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 3, 2), newRackPlan()
+	plan.BakeDuration, plan.RollsBack = time.Hour, false
+	w.deployUntilBaking(plan)
+	replaced := w.findServer("r0-0")
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	replaced.killProcess()
+	w.runFor(20 * time.Second)
+	replaced.removeFromFleet()
+	w.findServer("r0-1").servedName = ""
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.requireCommit(record.ActionCordon, w.cordonServers())
+	replaced.servedName = ""
+	replaced.restartWithEmptyDisk()
+	w.runFor(10 * time.Second)
+	replaced.restartCleanly(3*time.Second, false)
+	w.runFor(30 * time.Second)
+	require.NotEqual(t, "v2", replaced.servedName)
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.waitUntil("the activation after the halt", func() bool { return replaced.servedName == "v2" })
+}
+
 func TestReplacementAfterARestartOfTheTrackersFailsNoTolerantPlan(t *testing.T) {
 	w, plan := newWorld(t, 1, nil, 4, 1), newRackPlan()
 	w.makeEphemeral(defaultExpireAfter)

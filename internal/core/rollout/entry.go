@@ -130,6 +130,7 @@ func (p *pass) deriveEntry(rollout *Rollout, server *Server, isOpen bool, previo
 func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry {
 	entry = resolveImportedFailure(rollout, server, entry)
 	if isRetiredNameReused(rollout, server, entry) {
+		entry.HasSwitched = entry.HasSwitched && !server.IsReachable
 		return entry // It describes the departed machine until server has a grant.
 	}
 	if server.IsReachable && (entry.Phase == PhaseAbsent || entry.Phase == PhaseUnknown) {
@@ -165,12 +166,12 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 }
 
 // isRetiredNameReused reports whether entry is that of a machine which has left, and server lacks its activation.
-// countReplacement handles an empty disk that directly follows a clean exit.
+// countReplacement handles an empty disk that directly follows a clean exit. Without HasSwitched, that was the exit of a replacement.
 func isRetiredNameReused(rollout *Rollout, server *Server, entry Entry) bool {
 	report := server.Report
 	lacksRelease := report.RunningName != rollout.ReleaseName && report.RunningPosition.Compare(rollout.Position) < 0
 	return entry.Phase == PhaseObserved && entry.Presence == PresenceDeparted && entry.Cause == "" &&
-		lacksRelease && !server.HasDeparted && (report.RunningName != "" || !server.FollowsCleanExit)
+		lacksRelease && !server.HasDeparted && (report.RunningName != "" || !server.FollowsCleanExit || !entry.HasSwitched)
 }
 
 // countReplacement returns entry with a new server that has taken the name. After a crash, applyFailures has given entry a Cause.

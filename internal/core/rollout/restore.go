@@ -118,7 +118,7 @@ func (p *pass) isEarlyMember(server *Server) bool {
 // mayHaveEarlierGrant reports whether an earlier cluster may have granted server, which is unreachable and has no entry.
 func (p *pass) mayHaveEarlierGrant(rollout *Rollout, server *Server) bool {
 	plan := findPlan(p.channel, rollout.Position)
-	isStepKnown := plan != nil && !rollout.LacksHistory && p.channel.Active.ContinuedPosition == record.Position{}
+	isStepKnown := plan != nil && (!rollout.LacksHistory || p.isUnobservedPromotion(rollout)) && p.channel.Active.ContinuedPosition == record.Position{}
 	return (p.input.IsNewCluster || rollout.PredatesCluster && !server.HasReport) && !server.hasPassed(rollout.Position) &&
 		(!isStepKnown || plan.FindStepIndex(server.Member) <= rollout.StepIndex || p.hasReachedStep(rollout, plan, plan.FindStepIndex(server.Member)))
 }
