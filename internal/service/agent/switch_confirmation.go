@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/format/record"
@@ -13,7 +15,30 @@ const (
 	// late multiplies the bound by answerDelayFactor, so that slow trackers or peers confirm a later one.
 	firstMaxAnswerDelay = 5 * time.Second
 	answerDelayFactor   = 3
+	// maxDecisionAge bounds the time from a confirmed decision to its switch, which a slow write or a disk fault can delay.
+	maxDecisionAge = 5 * time.Second
 )
+
+// errUnconfirmedSwitch makes the activator decide again, and then repeat the switch.
+var errUnconfirmedSwitch = errors.New("the switch was delayed, and waits for another confirmation of the record")
+
+// decisionConfirmation passes the confirmation of the activator's last decision to its running switch. It is safe for concurrent use.
+type decisionConfirmation struct {
+	decidedAt atomic.Pointer[time.Time] // nil unless that decision was confirmed
+}
+
+func (c *decisionConfirmation) recordDecision(isConfirmed bool, now time.Time) {
+	if isConfirmed {
+		c.decidedAt.Store(&now)
+	} else {
+		c.decidedAt.Store(nil)
+	}
+}
+
+func (c *decisionConfirmation) isRecent(now time.Time) bool {
+	decidedAt := c.decidedAt.Load()
+	return decidedAt != nil && now.Sub(*decidedAt) <= maxDecisionAge
+}
 
 // ledgerConfirmer is the part of trackerclient.Session that confirms the ledger on request.
 type ledgerConfirmer interface {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -158,4 +159,44 @@ func TestConfirmationServesOneSwitchForALimitedTime(t *testing.T) {
 		require.Equal(t, step.expected, confirmation.checkSwitch(&confirmer, step.position, now), "step %d", index)
 		require.Equal(t, step.expectedRequestCount, confirmer.requestCount.Load(), "step %d", index)
 	}
+}
+
+func TestDelayedSwitchWaitsForAnotherConfirmation(t *testing.T) {
+	const channel = record.DefaultChannel
+	a := startTestAgent(t, map[string]string{channel: ""})
+	a.catchUp()
+	a.publishRelease(channel, "v1")
+	s, requestCount := a.role.(*agentRole).switchers[channel], a.leader.requestCount.Load()
+	a.leader.isCutOff.Store(true)
+	release := a.nameRelease("v2")
+	a.applyRecord(channel, record.Channel{Active: release})
+	a.supplyRelease("v2")
+	a.waitUntil("the server has asked the leader", func() bool { return a.leader.requestCount.Load() > requestCount })
+	checkCount := a.leader.checkCount.Load()
+	a.waitUntil("a whole decision has lacked the confirmation", func() bool {
+		s.activator.Wake()
+		return a.leader.checkCount.Load() > checkCount+1
+	})
+	// This attempt began before the partition, and its disk fault has ended.
+	machine := *s.activator.GetMachine()
+	machine.Attempt = activationstate.Attempt{
+		Purpose: activationstate.PurposeActivate, Action: activationstate.ActionSwitch,
+		Release: activationstate.Release{Name: release.Name, ManifestDigest: release.ManifestDigest, Position: release.Position},
+	}
+	require.ErrorIs(t, s.SwitchSymlink(&machine), errUnconfirmedSwitch)
+
+	a.leader.isCutOff.Store(false)
+	a.applyAssignments()
+	a.waitUntilActive(channel, "v2")
+}
+
+func TestDecisionConfirmsNoSwitchAfterALongDelay(t *testing.T) {
+	var decision decisionConfirmation
+	now := time.Now()
+	require.False(t, decision.isRecent(now))
+	decision.recordDecision(true, now)
+	require.True(t, decision.isRecent(now.Add(maxDecisionAge)))
+	require.False(t, decision.isRecent(now.Add(maxDecisionAge+1)))
+	decision.recordDecision(false, now)
+	require.False(t, decision.isRecent(now))
 }

@@ -27,6 +27,7 @@ type switcher struct {
 	lostPosition atomic.Pointer[record.Position]
 	// possibleHolder is activationstate.Inputs.PossibleHolder, or nil.
 	possibleHolder atomic.Pointer[string]
+	lastDecision   decisionConfirmation
 
 	stop             func()             // awaits the activator; nil until that runs; owned by the reconciler's goroutine
 	gate             switchGate         // owned by the reconciler's goroutine
@@ -99,6 +100,7 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 	default: // s.confirmation stays, since the leader may answer it late.
 		inputs.IsIsolated = !s.peerConfirmation.checkSwitch(s.reconciler.isolation, planned.ungranted.Position, time.Now()) || inputs.IsIsolated
 	}
+	s.lastDecision.recordDecision(!inputs.IsIsolated, time.Now())
 	return inputs
 }
 
@@ -106,10 +108,13 @@ func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
 	attempt := machine.Attempt
 	// The ledger is ahead of the plan.
 	planned, newest := s.plan.Load(), s.node.ledger.GetNewest().GetState().ResolveVariants(s.node.config.Self.Labels)
-	assigned := machine.Evaluate(s.readInputs(newest, planned.inputs.HeldDigests)).Assigned
-	release := planned.usable[attempt.Release.GetID()]
+	view := machine.Evaluate(s.readInputs(newest, planned.inputs.HeldDigests))
+	assigned, release := view.Assigned, planned.usable[attempt.Release.GetID()]
 	if release == nil || attempt.Purpose == activationstate.PurposeActivate && (assigned == nil || assigned.Position != attempt.Release.Position) {
 		return activation.ErrSuperseded
+	}
+	if attempt.Purpose == activationstate.PurposeActivate && !attempt.NeedsGrant && view.HasUngrantedSwitch() && !s.lastDecision.isRecent(time.Now()) {
+		return errUnconfirmedSwitch
 	}
 	switch _, err := s.node.store.Activate(s.channel, release); {
 	case errors.Is(err, storage.ErrNotSealed), errors.Is(err, storage.ErrClosed):
