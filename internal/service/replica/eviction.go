@@ -277,16 +277,19 @@ func (s *Set) surveyOrigins(ctx context.Context, release *Holding, isBlocked boo
 // needsLastCopy reports whether some node must keep a release that this server retains as local.
 // It is false if --allow-eviction or --retain-releases gives the release up.
 func (o originSurvey) needsLastCopy(local []Holding) bool {
+	// A consent covers only the channels for which its origin has retained the release.
+	hasConsent := func(holding Holding) bool {
+		return slices.ContainsFunc(o.holdings, func(other Holding) bool { return other.IsEvictedWithConsent && other.Channel == holding.Channel })
+	}
+	retained := slices.DeleteFunc(slices.Clone(o.holdings), hasConsent)
 	switch {
-	case slices.ContainsFunc(o.holdings, func(holding Holding) bool { return holding.IsEvictedWithConsent }):
-		return false
-	case slices.ContainsFunc(o.holdings, func(holding Holding) bool { return holding.isNeeded }):
+	case slices.ContainsFunc(retained, func(holding Holding) bool { return holding.isNeeded }):
 		return true
-	case o.hasEveryAnswer && len(o.holdings) == 0:
+	case o.hasEveryAnswer && len(retained) == 0:
 		return false
 	}
 	// A local lease counts even if its origin has answered, since earlier versions never set is_needed.
-	return slices.ContainsFunc(local, func(holding Holding) bool { return holding.isNeeded })
+	return slices.ContainsFunc(local, func(holding Holding) bool { return holding.isNeeded && !hasConsent(holding) })
 }
 
 // listNeeded returns those of local for whose channel needsLastCopy holds, or all of them if only another channel needs the copy.

@@ -226,3 +226,19 @@ func TestEvictionAsksAnOriginLastOnceItsRereadHasTimedOut(t *testing.T) {
 		require.NoError(t, server.evictRelease(t.Context()), name)
 	}
 }
+
+func TestConsentInOneChannelGivesUpNoLastCopyOfAnother(t *testing.T) {
+	consent, leased := Holding{Channel: "staging", IsEvictedWithConsent: true}, Holding{Channel: "prod", isNeeded: true}
+	for name, testCase := range map[string]struct {
+		survey   originSurvey
+		local    Holding
+		expected bool
+	}{
+		"another origin needs it for prod":    {originSurvey{holdings: []Holding{consent, leased}, hasEveryAnswer: true}, Holding{Channel: "prod"}, true},
+		"a silent origin has leased it":       {originSurvey{holdings: []Holding{consent}}, leased, true},
+		"no origin retains it for prod":       {originSurvey{holdings: []Holding{consent}, hasEveryAnswer: true}, leased, false},
+		"another origin needs it for staging": {originSurvey{holdings: []Holding{consent, {Channel: "staging", isNeeded: true}}}, Holding{Channel: "staging", isNeeded: true}, false},
+	} {
+		require.Equal(t, testCase.expected, testCase.survey.needsLastCopy([]Holding{testCase.local}), name)
+	}
+}
