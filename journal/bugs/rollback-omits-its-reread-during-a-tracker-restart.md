@@ -13,4 +13,4 @@ By reading, it was also omitted if the target was active at the start and then r
 
 **Cost.** One more read of the newest record, and with a running plan or variants one more of the status. A server does not reread an incomplete copy, so the pieces of such copies are verified only when they are transferred.
 
-**Tests.** `TestRollbackOmitsNoRereadWhileTheTrackerIsSilent`, now with real processes and a rotted copy; `TestRollbackRereadsATargetThatWasActiveAtItsStart`; `TestRollbackRereadsAHolderThatTheTrackersHaveYetToList`.
+**Tests.** `TestRollbackOmitsNoRereadWhileTheTrackerIsSilent`, now with real processes and a rotted copy; `TestRollbackVerifiesNoCopyWithoutATracker`, for an outage that begins at the reread; `TestRollbackRereadsATargetThatWasActiveAtItsStart`; `TestRollbackRereadsAHolderThatTheTrackersHaveYetToList`.

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"io"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/credentials/credentialstest"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -63,4 +66,15 @@ func TestOneTrackerShowsNoVariantToBeUnneeded(t *testing.T) {
 	require.False(t, isConclusive(silent))
 	silent.Labels = "gpu=h100"
 	require.False(t, isConclusive(reachable, silent))
+}
+
+func TestRollbackVerifiesNoCopyWithoutATracker(t *testing.T) {
+	t.Parallel()
+	operator, err := New(Config{Credentials: credentialstest.NewFleet(t).Operator, Trackers: []string{"127.0.0.1:0"}, Progress: io.Discard})
+	require.NoError(t, err)
+	defer operator.Close()
+	rereads := &rollbackRereads{isVerified: map[manifest.Digest]bool{}, pending: []*record.Release{fleetstatustest.NewRelease("v1", 1)}, startTime: time.Now()}
+	err = operator.verifyRollbackCopies(t.Context(), "v1", rereads, holderLeases{}, func(*record.Release) bool { return true })
+	require.ErrorContains(t, err, `no tracker has listed the holders of release "v1"`)
+	require.Empty(t, rereads.isVerified)
 }
