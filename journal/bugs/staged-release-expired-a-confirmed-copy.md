@@ -8,6 +8,8 @@
 
 **Fix.** A staged release that ranks beyond `--retain-releases` counts as displacing the oldest one, which then confirms no eviction.
 
+**Regression.** A second tester found that a full origin then never stored a staged release beside an origin with the same `--retain-releases`. While a release is staged, another origin's copy that does not last now confirms the eviction of one that does not last either.
+
 **Cost.** The full origin keeps that release and reports `disk is full`, unless another node keeps it.
 
-**Test.** `TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast`.
+**Tests.** `TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast`, `TestOriginEvictsForAStagedReleaseWhatItsActivationExpiresOnBothOrigins`.

@@ -3,11 +3,11 @@ package origin
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/replica"
 )
@@ -20,6 +20,12 @@ type peerHolding struct {
 }
 
 func (h peerHolding) hasConsent() bool { return h.peer.IsOrigin && h.IsEvictedWithConsent }
+
+// canReplace reports whether the peer keeps h as long as this origin would keep own. The activation
+// of a release that state has staged may expire both, and another origin keeps its copy until then.
+func (h peerHolding) canReplace(own *replica.Holding, state record.State) bool {
+	return h.Channel == own.Channel && (h.IsLasting || h.peer.IsOrigin && !own.IsLasting && state.GetChannel(own.Channel).Staged != nil)
+}
 
 // surveyPeers returns the holdings of the other origins, or of the servers, that answer in time.
 func (o *Origin) surveyPeers(ctx context.Context, asksOrigins bool) []peerHolding {
@@ -56,20 +62,31 @@ func (o *Origin) listRetainedCopies(manifestDigest manifest.Digest) []replica.Ho
 
 // listReplicated implements piecestore.Options.ListReplicated.
 func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest.Digest) {
-	state, keptChannels := o.config.Ledger.GetLiveState(), map[manifest.Digest][]string{}
+	state, kept := o.config.Ledger.GetLiveState(), map[manifest.Digest][]peerHolding{}
 	for _, holding := range o.surveyAllPeers(ctx) {
-		digest := holding.ManifestDigest
-		isKept := holding.hasConsent() || holding.IsCurrentIn(state) && holding.IsComplete && holding.IsLasting
-		if isKept && !slices.Contains(keptChannels[digest], holding.Channel) {
-			keptChannels[digest] = append(keptChannels[digest], holding.Channel)
+		if holding.hasConsent() || holding.IsCurrentIn(state) && holding.IsComplete {
+			kept[holding.ManifestDigest] = append(kept[holding.ManifestDigest], holding)
 		}
 	}
-	for _, own := range o.plan.Load().ListRetained() {
-		if !slices.Contains(keptChannels[own.ManifestDigest], own.Channel) {
-			delete(keptChannels, own.ManifestDigest)
+	plan := o.plan.Load()
+	retained := plan.ListRetained()
+	for digest, holdings := range kept {
+		isRetained, isReplicated := false, true
+		for index := range retained {
+			if own := &retained[index]; own.ManifestDigest == digest {
+				isRetained, isReplicated = true, isReplicated && slices.ContainsFunc(holdings, func(holding peerHolding) bool {
+					return holding.hasConsent() && holding.Channel == own.Channel || holding.canReplace(own, plan.State)
+				})
+			}
+		}
+		if !isRetained {
+			isReplicated = slices.ContainsFunc(holdings, func(holding peerHolding) bool { return holding.hasConsent() || holding.IsLasting })
+		}
+		if isReplicated {
+			manifestDigests = append(manifestDigests, digest)
 		}
 	}
-	return slices.Collect(maps.Keys(keptChannels))
+	return manifestDigests
 }
 
 // confirmReplicated implements piecestore.Options.ConfirmReplicated.
@@ -83,23 +100,22 @@ func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.
 		return o.beginConsentedEviction(manifestDigest)
 	}
 	if len(retained) == 0 { // The store's policy retains it as a delta base, or is ahead of the plan.
-		return o.confirmPeerCopy(ctx, holdings, "")
+		return o.confirmPeerCopy(ctx, holdings, func(holding peerHolding) bool { return holding.IsLasting })
 	}
-	endEviction, _ = replica.ConfirmEachChannel(retained, func(own *replica.Holding) func() { return o.confirmPeerCopy(ctx, holdings, own.Channel) })
+	endEviction, _ = replica.ConfirmEachChannel(retained, func(own *replica.Holding) func() {
+		return o.confirmPeerCopy(ctx, holdings, func(holding peerHolding) bool { return holding.canReplace(own, o.plan.Load().State) })
+	})
 	return endEviction
 }
 
-// confirmPeerCopy is replica.Set.ConfirmCopy for the first of holdings that last in channel, or in any if that is empty.
-func (o *Origin) confirmPeerCopy(ctx context.Context, holdings []peerHolding, channel string) (endEviction func()) {
-	isKept := func(holding replica.Holding) bool {
-		return holding.IsLasting && (channel == "" || holding.Channel == channel)
-	}
+// confirmPeerCopy is replica.Set.ConfirmCopy for the first of holdings for which isKept holds.
+func (o *Origin) confirmPeerCopy(ctx context.Context, holdings []peerHolding, isKept func(peerHolding) bool) (endEviction func()) {
 	var askedAddresses []string
 	for _, holding := range holdings {
-		if !holding.IsComplete || !isKept(holding.Holding) || slices.Contains(askedAddresses, holding.peer.Address) {
+		if !holding.IsComplete || !isKept(holding) || slices.Contains(askedAddresses, holding.peer.Address) {
 			continue
 		}
-		endEviction = o.replicas.ConfirmCopy(ctx, holding.peer.Address, &holding.Holding, isKept)
+		endEviction = o.replicas.ConfirmCopy(ctx, holding.peer.Address, &holding.Holding, func(latest replica.Holding) bool { return isKept(peerHolding{latest, holding.peer}) })
 		if askedAddresses = append(askedAddresses, holding.peer.Address); endEviction != nil || len(askedAddresses) == replica.MaxVerifierCount {
 			break
 		}
