@@ -49,6 +49,8 @@ type originConnector struct {
 	operator *Operator
 	origins  []trackerclient.Origin
 	client   *upload.Client // nil while disconnected
+	// preferredAddress, unless it is empty, is that of the origin which the first connection tries before the others.
+	preferredAddress string
 
 	name, address string           // of the latest client
 	failures      map[string]error // the last error of each origin, by address
@@ -129,6 +131,8 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 	origins := c.listUsableOrigins()
 	if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.address }); index >= 0 {
 		origins = slices.Concat(origins[index+1:], origins[:index+1]) // the one that failed last is tried last
+	} else if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.preferredAddress }); index > 0 && c.address == "" {
+		origins = slices.Concat(origins[index:], origins[:index])
 	}
 	for _, origin := range origins {
 		client, err := c.operator.dialOrigin(ctx, origin.Address)

@@ -56,6 +56,9 @@ func (p *publisher) runParts(ctx context.Context, run func(context.Context, *pub
 		return err
 	}
 	for index, variant := range p.variants {
+		if index > 0 && p.request.AllowsEviction { // An origin evicts with that consent only for the variants that are uploaded to it.
+			variant.connector.preferredAddress = p.variants[index-1].connector.address
+		}
 		p.operator.progress.printLinef("Variant %s (%d of %d):", variant.variantName, index+1, len(p.variants))
 		if err := variant.runWorkers(ctx, func(ctx context.Context, _ context.CancelCauseFunc) error { return runPart(ctx, variant) }); err != nil {
 			return addVariantName(variant.variantName, err)

@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"rackswarm/test/knownissue"
+)
+
+// publishVariantsToTwoOrigins publishes two variants with --allow-eviction. The first origin has room for 10 MiB but not
+// for 14 MiB, and the second for both after evictions.
+func publishVariantsToTwoOrigins(t *testing.T, firstSizeBytes, secondSizeBytes int) *Fleet {
+	t.Helper()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	small, large := fleet.StartOrigin("ams", "--retain-releases", "1"), fleet.StartOrigin("ams")
+	fleet.WaitUntilRegistered()
+	restartOnSmallDisk(t, small, 16<<20)
+	restartOnSmallDisk(t, large, 34<<20)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 7, 4<<20, "--copies", "2")
+	source := WriteFiles(t, map[string][]byte{"a/model.bin": GenerateBytes(8, firstSizeBytes), "b/model.bin": GenerateBytes(9, secondSizeBytes)})
+	fleet.MustRun("publish", source, "--name", "v8", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction", "--copies", "1")
+	return fleet
+}
+
+func TestLaterVariantFollowsTheFirstToTheOriginWithRoom(t *testing.T) {
+	t.Parallel()
+	waitForHolders(t, publishVariantsToTwoOrigins(t, 14<<20, 10<<20), 1, "v8")
+}
+
+func TestEarlierVariantFollowsTheLastToTheOriginWithRoom(t *testing.T) {
+	t.Parallel()
+	fleet, isStored := publishVariantsToTwoOrigins(t, 10<<20, 14<<20), false
+	WaitUntil(t, "an origin holds both variants, or the second one reports a full disk", func() bool {
+		isStored = slices.Contains(listHeldReleases(t, fleet, "default", 1), "v8")
+		return isStored || slices.ContainsFunc(strings.Split(fleet.Run("status").Stdout, "\n"), func(line string) bool {
+			return strings.Contains(line, "origin-2") && strings.Contains(line, "disk is full")
+		})
+	})
+	knownissue.ExpectFailure(t, "the origin that has evicted for the last variant does not evict for an earlier one", !isStored)
+}
