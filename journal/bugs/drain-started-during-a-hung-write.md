@@ -8,6 +8,8 @@
 
 **Fix.** A drain waits for a hung write, as a switch does. With a grant, it fails after a minute and frees its slot.
 
+**Regression.** A second tester found that a drain which timed out before its start still counted, so the activation hook reloaded a server that was in service. The result now restores the earlier `IsDrained`.
+
 **Cost and limits.** The reload of a server with a drain waits for its disk. By reading, a write that fails at once still lets the drain start unstored.
 
-**Test.** `TestNoDrainStartsWhileItsWriteHangs`.
+**Tests.** `TestNoDrainStartsWhileItsWriteHangs`, `TestDrainThatHasNotStartedNeedsNoUndrain`, `TestSkippedDrainKeepsAnEarlierOne`.

@@ -69,7 +69,7 @@ func (v *View) selectAction() Action {
 	if action.Release != v.Current {
 		action.PreviousName = v.Current.Name
 	}
-	v.isActionRunning, v.IsDrained = true, v.IsDrained || action.Kind == ActionDrain
+	v.isActionRunning, v.wasDrained, v.IsDrained = true, v.IsDrained, v.IsDrained || action.Kind == ActionDrain
 	if action.Kind == ActionLoad && v.Current != (Release{}) {
 		v.HookState = fleetstatus.HookRunning
 		v.resetHealth(rollout.HealthUnknown)

@@ -198,3 +198,14 @@ func TestAdoptedDrainIsRememberedUntilItsHookSucceeds(t *testing.T) {
 	require.Equal(t, []string{"drain v1", "load v1"}, s.runActions())
 	require.False(t, s.HasFailedUndrain)
 }
+
+func TestSkippedDrainKeepsAnEarlierOne(t *testing.T) {
+	for _, wasDrained := range []bool{false, true} {
+		s := newTestServer(Config{HasPreActivationHook: true})
+		s.publishRelease("v2")
+		s.IsDrained = wasDrained
+		require.Equal(t, "drain v2", s.startGrantedAction())
+		s.FinishAction(Result{FailureCause: "the write hangs", IsDrainSkipped: true})
+		require.Equal(t, wasDrained, s.startAction() == "load v1")
+	}
+}

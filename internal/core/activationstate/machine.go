@@ -39,6 +39,8 @@ type Machine struct {
 	linkedID manifest.Digest // of the symlink's target; zero if there is none
 	// isActionRunning is set between the Decide that returns Attempt.Action and FinishAction.
 	isActionRunning bool
+	// wasDrained is the value of IsDrained before the running action.
+	wasDrained bool
 	// isLatestLoad is set once the service is known to have loaded no release after Current. State
 	// does not prove that, since the restore of a block snapshot is not detected.
 	isLatestLoad bool
@@ -103,7 +105,7 @@ func (m *Machine) applyCrash(wasHookRunning bool) {
 // RecordUnstoredSuccess precedes the report of a hook's success that the disk lacks. The next
 // process would take a crash for a block snapshot, so that success must not count for the release.
 func (m *Machine) RecordUnstoredSuccess() {
-	m.recordFault("the success of the hook could not be stored, since the disk hangs")
+	m.recordFault("the success of the hook could not be stored, since the disk hangs or fails")
 }
 
 // Stop precedes a clean exit, and follows the FinishAction of any running action.
@@ -128,12 +130,16 @@ type Result struct {
 	// FailureCause is set if the action has failed. A failed or cancelled ActionSwitch has not changed the symlink.
 	FailureCause string
 	IsCancelled  bool
-	Duration     time.Duration
+	// IsDrainSkipped is set if an ActionDrain has ended before its hook started.
+	IsDrainSkipped bool
+	Duration       time.Duration
 }
 
 // FinishAction applies the result of the action that Decide has started.
 func (m *Machine) FinishAction(result Result) {
-	m.isActionRunning = false
+	if m.isActionRunning = false; result.IsDrainSkipped {
+		m.IsDrained = m.wasDrained
+	}
 	switch {
 	case result.IsCancelled:
 		if m.Attempt = (Attempt{}); m.HookState == fleetstatus.HookRunning {

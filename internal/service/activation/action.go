@@ -26,6 +26,7 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 	return func(ctx context.Context, results chan<- activationstate.Result) {
 		startedAt := time.Now()
 		var err error
+		var isDrainSkipped bool
 		switch action.Kind {
 		case activationstate.ActionSwitch:
 			err = a.retrySwitch(ctx, machine)
@@ -34,13 +35,14 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 		default:
 			if err = a.waitForBlockedHook(ctx); err == nil && action.Kind == activationstate.ActionDrain {
 				err = a.waitForStoredDrain(ctx, machine)
+				isDrainSkipped = err != nil
 			}
 			if err == nil {
 				err = a.runHook(ctx, action.Kind, input)
 				a.recordBlockedHook(input.id, err)
 			}
 		}
-		result := activationstate.Result{Duration: time.Since(startedAt)}
+		result := activationstate.Result{Duration: time.Since(startedAt), IsDrainSkipped: isDrainSkipped}
 		if err != nil {
 			result.FailureCause, result.IsCancelled = err.Error(), ctx.Err() != nil || errors.Is(err, ErrSuperseded)
 		}

@@ -22,6 +22,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/support/durable"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -245,7 +246,9 @@ func (a *Activator) commitChanges() {
 		}
 		return err
 	})
-	if errors.Is(err, errHungWrite) && a.machine.HookState == fleetstatus.HookSucceeded && a.published.snapshot.Load().HookState != fleetstatus.HookSucceeded {
+	previous := a.published.snapshot.Load() // nil in Open
+	hasHookSucceeded := previous != nil && previous.HookState == fleetstatus.HookRunning && a.machine.HookState == fleetstatus.HookSucceeded
+	if hasHookSucceeded && err != nil && !durable.IsOutOfSpace(err) { // As in retrySwitch, a full disk fails no release.
 		a.machine.RecordUnstoredSuccess()
 	}
 	if err != nil && *a.saveError.Load() == nil {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -150,4 +151,48 @@ func TestNoDrainStartsWhileItsWriteHangs(t *testing.T) {
 	require.NoFileExists(t, drainedPath)
 	endHang()
 	waitForFile(t, drainedPath)
+}
+
+func TestDrainThatHasNotStartedNeedsNoUndrain(t *testing.T) {
+	server := newTestServer(t, "true")
+	server.publishRelease("v1")
+	server.activateRelease("v1")
+	server.hook.PreActivationCommand = "true"
+	activator := server.openActivator()
+	activator.machine.RequestReload()
+	activator.commitChanges()
+	action := activator.decide()
+	require.Equal(t, activationstate.ActionDrain, action.Kind)
+	activator.saveError.Store(&errHungWrite)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	results := make(chan activationstate.Result, 1)
+	activator.prepareAction(action)(ctx, results)
+	activator.machine.FinishAction(<-results)
+	require.False(t, activator.machine.IsDrained)
+}
+
+func TestSuccessWhoseWriteFailsIsAFaultUnlessTheDiskIsFull(t *testing.T) {
+	for writeError, expectsFault := range map[error]bool{syscall.EROFS: true, syscall.EIO: true, syscall.ENOSPC: false} {
+		server := newTestServer(t, "true")
+		server.publishRelease("v1")
+		activator := server.openActivator()
+		activator.writeHistory = func(next history, path string) error {
+			if next.State.HookState == fleetstatus.HookSucceeded {
+				return writeError
+			}
+			return next.write(path)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var running sync.WaitGroup
+		running.Go(func() { activator.Run(ctx) })
+		for activator.GetMachine().HookState != fleetstatus.HookSucceeded && ctx.Err() == nil {
+			server.changed.Wait(ctx)
+		}
+		report := activator.GetMachine().Evaluate(server.inputs).GetReport()
+		cancel()
+		running.Wait()
+		require.Equal(t, fleetstatus.HookSucceeded, report.HookState)
+		require.Equal(t, expectsFault, report.Fault != "", writeError)
+	}
 }
