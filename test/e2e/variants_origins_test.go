@@ -34,7 +34,7 @@ func TestEarlierVariantFollowsTheLastToTheOriginWithRoom(t *testing.T) {
 	t.Parallel()
 	fleet, isStored := publishVariantsToTwoOrigins(t, 10<<20, 14<<20), false
 	WaitUntil(t, "an origin holds both variants, or the second one reports a full disk", func() bool {
-		isStored = slices.Contains(listHeldReleases(t, fleet, "default", 1), "v8")
+		isStored = slices.Contains(listHeldReleases(t, fleet, 1), "v8")
 		return isStored || slices.ContainsFunc(strings.Split(fleet.Run("status").Stdout, "\n"), func(line string) bool {
 			return strings.Contains(line, "origin-2") && strings.Contains(line, "disk is full")
 		})
