@@ -73,6 +73,9 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		if plan.IsInStep(server.Member, rollout.StepIndex) {
 			own = &counts
 		}
+		if server.IsReachable && isRetiredNameReused(rollout, server, entry) {
+			entry = Entry{}
+		}
 		isLate := entry.isLateForBake() || entry.Phase <= PhaseUnknown && rollout.IsBaking
 		switch {
 		case hasPlan && entry.isFailure():
