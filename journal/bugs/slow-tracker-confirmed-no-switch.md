@@ -8,6 +8,9 @@
 
 **Fix.** The request stays. A late answer may precede a rollback, so it confirms nothing, but triples the time allowed for the next one.
 
-**Cost.** A tracker that takes 5 to 15 s must answer twice, and one that takes up to 45 s three times.
+**Second fix.** That limit returned to 5 s for each release. With a `publish` every 8 s, the next release superseded every second request, and 38 of 40 servers activated none of 8. A request now inherits the limit of a recent one, reduced to what its answer needed.
 
-**Tests.** `TestOverdueRequestToTheLeaderIsNotReplaced`, `TestConfirmationServesOneSwitchForALimitedTime`.
+**Cost.** A tracker that takes 5 to 15 s must answer twice, and one that takes up to 45 s three times. One switch took 11 s at a delay of 5.5 s, 46 s at 15 s, 91 s at 30 s and 201 s at 50 s.
+With an inherited limit, a rollback up to that long before the switch can be too late, as it can after a repeated request. A release that is superseded before its answer arrives is skipped.
+
+**Tests.** `TestOverdueRequestToTheLeaderIsNotReplaced`, `TestConfirmationServesOneSwitchForALimitedTime`, `TestSlowLeaderConfirmsFrequentReleases`, `TestCanceledRequestConfirmsNoSwitch`.

@@ -53,13 +53,14 @@ type confirmationRequest struct {
 	sentAt         time.Time       // zero before the first request
 	maxAnswerDelay time.Duration
 	usedAt         time.Time // zero until it is answered in time
+	isCanceled     bool      // the release is no longer verified or assigned
 }
 
 // checkAnswer reports whether the switch to the verified release at position may start. It calls sendRequest
 // for each request that this needs. isConfirmedSince reports whether the ledger was current at its argument, or later.
 func (r *confirmationRequest) checkAnswer(position record.Position, now time.Time, sendRequest func(), isConfirmedSince func(time.Time) bool) (isConfirmed bool) {
-	if r.sentAt.IsZero() || r.position != position || !r.usedAt.IsZero() && now.Sub(r.usedAt) > maxConfirmationAge {
-		*r = confirmationRequest{position: position, sentAt: now, maxAnswerDelay: firstMaxAnswerDelay}
+	if r.sentAt.IsZero() || r.isCanceled || r.position != position || !r.usedAt.IsZero() && now.Sub(r.usedAt) > maxConfirmationAge {
+		*r = confirmationRequest{position: position, sentAt: now, maxAnswerDelay: r.computeNextMaxAnswerDelay(now)}
 		sendRequest()
 	}
 	switch {
@@ -71,6 +72,19 @@ func (r *confirmationRequest) checkAnswer(position record.Position, now time.Tim
 		sendRequest()
 	}
 	return !r.usedAt.IsZero()
+}
+
+// computeNextMaxAnswerDelay returns the bound for a request that replaces r. It keeps as much of an increased
+// bound as the last answer needed, since frequent releases would otherwise supersede every repeated request.
+func (r *confirmationRequest) computeNextMaxAnswerDelay(now time.Time) time.Duration {
+	if now.Sub(r.sentAt) > r.maxAnswerDelay+maxAnswerAge {
+		return firstMaxAnswerDelay
+	}
+	bound := r.maxAnswerDelay
+	for bound > firstMaxAnswerDelay && !r.usedAt.IsZero() && r.usedAt.Sub(r.sentAt) <= bound/answerDelayFactor {
+		bound /= answerDelayFactor
+	}
+	return bound
 }
 
 // switchConfirmation asks the trackers' leader. A stream stays open for seconds behind a partition, and a rollback may be committed in that time.

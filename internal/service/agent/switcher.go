@@ -94,7 +94,7 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 	}
 	switch {
 	case planned.ungranted == nil || !inputs.IsCaughtUp || !slices.Contains(inputs.VerifiedIDs, planned.ungranted.GetID()):
-		s.confirmation, s.peerConfirmation = switchConfirmation{}, peerConfirmation{}
+		s.confirmation.request.isCanceled, s.peerConfirmation.request.isCanceled = true, true
 	case planned.needsConfirmation:
 		inputs.IsIsolated = !s.confirmation.checkSwitch(s.node.confirmer, planned.ungranted.Position, time.Now())
 	default: // s.confirmation stays, since the leader may answer it late.
