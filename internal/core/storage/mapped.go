@@ -141,12 +141,20 @@ func (r *Release) replaceRunningExecutables() {
 	if !r.isLoaded.Load() || !r.isComplete() || r.store.isActivated(r.id) || r.store.getPriority(r.id).Class < retention.ClassRollback {
 		return
 	}
+	var filesWithoutSpare []int
 	for file, description := range r.manifest.Files {
 		if description.IsExecutable && isHiddenProgram(r.getFinalPath(file)) {
 			r.files[file].openMutex.Lock()
-			_ = r.replaceWithCopy(file, false) // The rollback tries again.
+			if !r.hasSpareFile(file) || r.replaceWithSpareFile(file) != nil {
+				filesWithoutSpare = append(filesWithoutSpare, file)
+			}
 			r.files[file].openMutex.Unlock()
 		}
+	}
+	for _, file := range filesWithoutSpare { // These come last, since a copy may remove every spare file.
+		r.files[file].openMutex.Lock()
+		_ = r.replaceWithCopy(file, false) // The rollback tries again.
+		r.files[file].openMutex.Unlock()
 	}
 }
 

@@ -204,3 +204,30 @@ func TestSpareFileOfTheActiveReleaseYieldsItsSpaceToTheCopyOfARunningExecutable(
 		})
 	}
 }
+
+func TestCopyAtTheCloseTakesNoSpareFileOfAnotherRunningExecutable(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const programSize = 8 * mebibyte
+	store := openStore(t, mountFileSystem(t, "-o", "loop,data=journal", createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
+	denyDeviceAccess(t, store.directory)
+	programs := content{}
+	for index, path := range []string{"a.sh", "b.sh"} {
+		programs[path] = append([]byte(elf.ELFMAG), bytes.Repeat([]byte{byte(1 + index)}, programSize)...)
+	}
+	previous := installRelease(t, store, newFixture(programs))
+	installRelease(t, store, newModelFixture(2))
+	store.SetPolicy(newPolicy(retention.ClassRollback, listDigestsOf(previous)...))
+	mappedInodes := map[string]uint64{}
+	for path := range programs {
+		require.NoError(t, unix.Mlock(mapFile(t, previous.getPath(path))[:1]))
+		mappedInodes[path] = mustStatFile(t, previous.getPath(path)).inode
+	}
+	require.True(t, previous.hasSpareFile(0) && previous.hasSpareFile(1))
+	fillFileSystem(t, store, testReserveBytes/2)
+	require.NoError(t, previous.Close())
+	for path, inode := range mappedInodes {
+		require.NotEqual(t, inode, mustStatFile(t, previous.getPath(path)).inode, path)
+	}
+}
