@@ -85,7 +85,9 @@ func (v *View) updateSkippedPosition() {
 // mayHaveLeftLastGood reports whether a release after LastGood has succeeded here without a trace on the disk, or may have.
 func (v *View) mayHaveLeftLastGood() bool {
 	isLater := func(position record.Position) bool { return position.Compare(v.LastGood.Position) > 0 }
-	return isLater(v.inputs.Assignment.LoadedPosition) || v.IsRestored && isLater(v.inputs.Assignment.UnobservedPosition) && !v.hasOperatorConsent()
+	loadedPosition := v.inputs.Assignment.LoadedPosition
+	return isLater(loadedPosition) && loadedPosition.Compare(v.AbandonedPosition) > 0 ||
+		v.IsRestored && isLater(v.inputs.Assignment.UnobservedPosition) && !v.hasOperatorConsent()
 }
 
 // replaceWithdrawnFallback selects Fallback again before a revert. A plan's rollback may start after the attempt for Current, and yet precede its position.

@@ -202,6 +202,9 @@ func (m *Machine) markSucceeded() {
 	if m.Current.Position.Compare(m.LastGood.Position) > 0 {
 		m.SkippedPosition = record.Position{}
 	}
+	if m.AbandonedPosition = getMaxPosition(m.AbandonedPosition, m.LastGood.Position); m.Current.Position.Compare(m.AbandonedPosition) >= 0 {
+		m.AbandonedPosition = record.Position{}
+	}
 	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore = m.Current, Release{}, false, false
 	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
 }

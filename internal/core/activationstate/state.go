@@ -118,6 +118,8 @@ type State struct {
 	// LastGood is the last release whose activation has succeeded. After the loss of the State it has only a digest.
 	LastGood     Release       `json:"last_good,omitzero"`
 	HookDuration time.Duration `json:"hook_duration,omitzero"` // of LastGood
+	// AbandonedPosition is that of the highest release that has succeeded here, while a revert has made an older one LastGood.
+	AbandonedPosition record.Position `json:"abandoned_position,omitzero"`
 	// Fallback is the target of a revert. It is set from the start of an activation until its success.
 	Fallback Release `json:"fallback,omitzero"`
 	// SkippedPosition is set while the server keeps LastGood although a rollback has withdrawn it. It is that of the
