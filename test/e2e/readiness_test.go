@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
 )
 
 func TestWaitAndTheProbeAgreeOnDamage(t *testing.T) {
@@ -116,4 +118,22 @@ func TestWaitFollowsTheDamageOfAReleaseThatAnUnsubscribedChannelShares(t *testin
 			requireSameTree(t, source, filepath.Join(agent.DataDirectory, "channels/asr/current"))
 		})
 	}
+}
+
+func TestWaitBlocksOnAnUnsubscribedChannelWhoseFileIsMissingAtTheStart(t *testing.T) {
+	t.Parallel()
+	fleet, source := StartFleet(t, 1, "--channel", "default,asr"), WriteRelease(t, 1, smallSize)
+	agent := fleet.Agents[0]
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.MustRun("publish", source, "--name", "v1", "--channel", "asr", "--wait")
+	fleet.Origins[0].Stop()
+	agent.Stop()
+	require.NoError(t, os.Remove(filepath.Join(agent.DataDirectory, "current", "model.bin")))
+	agent.Args[slices.Index(agent.Args, "default,asr")] = "default"
+	agent.Start()
+	runWait := func(channel string) Result {
+		return Run(t, "wait", "--data-dir", agent.DataDirectory, "--channel", channel, "--timeout", "1s")
+	}
+	WaitUntil(t, "wait blocks on the default channel", func() bool { return strings.Contains(runWait("default").Stderr, "incomplete") })
+	knownissue.ExpectFailure(t, "a file that is missing at the start marks no unsubscribed channel as incomplete", runWait("asr").ExitCode == 0)
 }

@@ -32,11 +32,16 @@ func TestCancellationEndsTheSearchForAnOrigin(t *testing.T) {
 // startEmptyOrigin returns an origin that answers an upload's handshake with the credentials of fleet.
 func startEmptyOrigin(t *testing.T, fleet *credentialstest.Fleet) trackerclient.Origin {
 	t.Helper()
+	return startOriginWithBackend(t, fleet, readyBackend{})
+}
+
+func startOriginWithBackend(t *testing.T, fleet *credentialstest.Fleet, backend upload.Backend) trackerclient.Origin {
+	t.Helper()
 	node, logger := fleet.LoadNode(t), slog.New(slog.DiscardHandler)
 	ledger, err := record.OpenLedger(t.TempDir(), node)
 	require.NoError(t, err)
 	server := transport.NewServer(node, logger)
-	upload.NewServer(upload.ServerConfig{Ledger: ledger, Backend: readyBackend{}, StateDirectory: t.TempDir(), Logger: logger}).Register(server)
+	upload.NewServer(upload.ServerConfig{Ledger: ledger, Backend: backend, StateDirectory: t.TempDir(), Logger: logger}).Register(server)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var serving sync.WaitGroup
