@@ -23,7 +23,7 @@ Closing the stream instead was rejected on paper: the handshakes would prolong t
 
 **Fourth fix.** Without the leader, the peers' answers counted for a minute, which hid a second partition. While most trackers are silent, they must now follow the verification of the release too, and [be recent](old-answers-of-peers-confirmed-a-switch.md).
 
-**Cost of the fourth fix.** Such a server collects a quorum after its download. With 18 servers on the `quick` profile, the last server of `faults/site-link-cut` took 11.5 s instead of 9.2 s, and that of `faults/combined` 13.3 s instead of 10.0 s (one run each, on a shared machine). Larger profiles were not measured.
+**Cost of the fourth fix.** Such a server collects a quorum after its download. With 18 servers on the `quick` profile, the last server of `faults/site-link-cut` took 11.5 s instead of 9.2 s, and that of `faults/combined` 13.3 s instead of 10.0 s (one run each, on a shared machine). With 480 servers, the former takes [about 3 s longer](../../docs/benchmarks.md#the-main-job) than at `57610f4`.
 
 **Still open.** A rollback that commits between the answer and the switch is concurrent with it, and the server follows it on the next contact.
 There is also a [firewall that rejects connections](../witnesses.md#what-no-system-can-do), which looks like killed trackers.
