@@ -87,10 +87,10 @@ func (a *Activator) retrySwitch(ctx context.Context, machine *activationstate.Ma
 	})
 }
 
-// waitForStoredDrain delays a drain while the write of machine hangs, since a restarted server would not know that it is drained.
+// waitForStoredDrain delays a drain while the write of machine hangs or fails, except on a full disk, since a restarted server would not know that it is drained.
 func (a *Activator) waitForStoredDrain(ctx context.Context, machine *activationstate.Machine) error {
 	return a.retryDuringDiskFault(ctx, machine, func() error {
-		if err := *a.saveError.Load(); errors.Is(err, errHungWrite) {
+		if err := *a.saveError.Load(); !durable.IsOutOfSpace(err) {
 			return err
 		}
 		return nil

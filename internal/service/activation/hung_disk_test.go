@@ -196,3 +196,13 @@ func TestSuccessWhoseWriteFailsIsAFaultUnlessTheDiskIsFull(t *testing.T) {
 		require.Equal(t, expectsFault, report.Fault != "", writeError)
 	}
 }
+
+func TestNoDrainStartsAfterItsWriteHasFailedUnlessTheDiskIsFull(t *testing.T) {
+	for writeError, expected := range map[error]error{syscall.EROFS: syscall.EROFS, syscall.ENOSPC: nil} {
+		activator := newTestServer(t, "true").openActivator()
+		activator.saveError.Store(&writeError)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.Equal(t, expected, activator.waitForStoredDrain(ctx, activator.GetMachine()))
+	}
+}
