@@ -6,10 +6,10 @@
 
 **Cause.** The halt on failures of most servers also applied after the success, when departed servers no longer count.
 
-**Fix.** After the success, that rule needs a failure of a server that has joined since the release was selected. The success removes `HasJoined` from the failures that it tolerates.
+**Fix.** After the success, that rule needs a failure of a server that has joined since the release was selected. The success removes `HasJoined` from the failures that it tolerates. A server that reaches emptied trackers after the success, and already reports its failure, has not joined either.
 
 **Cost.** After the success, failures of the plan's original servers halt it only beyond `--max-failures`.
 
 **Limits.** By reading, the tolerated failures still count in that majority beside a later failure of a joined server.
 
-**Tests.** `TestScaleInAfterASuccessHaltsNothingForAToleratedFailure` and `TestFailuresOfMostServersHaltASuccessIfTheyHaveJoinedSinceThen`.
+**Tests.** `TestScaleInAfterASuccessHaltsNothingForAToleratedFailure`, `TestToleratedFailuresThatReachEmptiedTrackersLateHaltNoSuccess` and `TestFailuresOfMostServersHaltASuccessIfTheyHaveJoinedSinceThen`.

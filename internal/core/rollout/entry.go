@@ -207,6 +207,9 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 	isRunning := report.RunningPosition == rollout.Position || report.hasWrongVariant() && report.RunningName == rollout.ReleaseName
 	switch {
 	case report.FailedPosition == rollout.Position && report.FailureRecordPosition.Compare(entry.RecordPosition) >= 0, p.hasUnlistedFailure(rollout, server, entry):
+		if entry.Phase == 0 && rollout.Result == ResultSucceeded && rollout.LacksHistory {
+			entry.HasJoined = false // An earlier cluster has granted the server.
+		}
 		entry.Phase, entry.Cause, entry.RecordPosition, entry.IsRetry = PhaseFailed, truncateCause(report.FailureCause), report.FailureRecordPosition, false
 		entry.RevokedRetryPosition = record.Position{}
 		if entry.RecordPosition.Compare(rollout.HaltClearedPosition) < 0 {

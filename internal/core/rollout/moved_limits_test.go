@@ -105,3 +105,18 @@ func TestFailuresOfMostServersHaltASuccessIfTheyHaveJoinedSinceThen(t *testing.T
 	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
 	require.Equal(t, HaltFailed, state.Channels["llm"].FindRollout(fleet.Position).Halt)
 }
+
+func TestToleratedFailuresThatReachEmptiedTrackersLateHaltNoSuccess(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	fleet.Channels["llm"].Plan.MaxFailureCount = 2
+	var channel Channel
+	succeeded := channel.addRollout(fleet.Position, "v2")
+	succeeded.Result, succeeded.StepIndex, succeeded.LacksHistory = ResultSucceeded, 1, true
+	for index := range servers {
+		servers[index].JoinPosition = fleet.Position
+		servers[index].Report = Report{RunningName: "v2", RunningPosition: fleet.Position, FailedName: "v2", FailedPosition: fleet.Position, MaxReloadPercent: 100}
+	}
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), 2)
+	require.False(t, state.Channels["llm"].FindRollout(fleet.Position).HasHalt())
+}
