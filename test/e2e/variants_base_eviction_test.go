@@ -146,3 +146,19 @@ func TestVariantsThatReuseTheFallbackOfAPlanEvict(t *testing.T) {
 	deploy.Kill()
 	fleet.MustRun(buildArgs("publish", 4, goodWeights, 2<<20, "--allow-eviction")...)
 }
+
+func TestVariantsThatFitOnlyWithoutTheBaseOfTheLastEvictNoRelease(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	restartOnSmallDisk(t, fleet.Origins[0], 40<<20)
+	fleet.WaitUntilRegistered()
+	publishVariants := func(seed byte, commonSize, engineSize int, args ...string) Result {
+		source := WriteFiles(t, map[string][]byte{"common.bin": GenerateBytes(seed, commonSize), "a/engine.bin": {1, seed}, "b/engine.bin": GenerateBytes(10+seed, engineSize)})
+		return fleet.Run(append([]string{"publish", source, "--name", fmt.Sprint("v", seed), "--variant", "gpu=a:a", "--variant", "gpu=b:b"}, args...)...)
+	}
+	for index, commonSize := range []int{10 << 20, 12 << 20, 10 << 20} {
+		publishVariants(byte(1+index), commonSize, 100).RequireSuccess(t)
+	}
+	publishVariants(4, 10<<20, 15<<20, "--base", "v2", "--allow-eviction").RequireFailure(t, 1, "--allow-eviction has no effect")
+	fleet.MustRun("rollback", "v1")
+}

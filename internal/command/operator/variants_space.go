@@ -97,7 +97,7 @@ func measureUploadedVariants(ctx context.Context, client *upload.Client, variant
 }
 
 // measurePeakVariantBytes returns the most space beside kept that the uploads need, each together with the earlier
-// ones and the bases of the later ones, which it pins. recorded are the manifests that the origin has.
+// ones, its own base and those of the later ones, which it pins. recorded are the manifests that the origin has.
 func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest) (peakBytes int64) {
 	recordedByDigest := map[manifest.Digest]*manifest.Manifest{}
 	for _, release := range recorded {
@@ -106,7 +106,7 @@ func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest)
 	for index, variant := range p.variants {
 		pinned := slices.Clone(p.spaceCheck.manifests[:index+1])
 		if variant.baseRelease != nil {
-			for _, digest := range variant.listLaterBaseDigests() {
+			for _, digest := range append(variant.listLaterBaseDigests(), variant.baseRelease.ManifestDigest) {
 				if base := recordedByDigest[digest]; base != nil {
 					pinned = append(pinned, base)
 				}
