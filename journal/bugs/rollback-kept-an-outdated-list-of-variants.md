@@ -11,3 +11,5 @@
 **Cost.** One more snapshot for a release with variants. A silent tracker delays that by 3 s if all servers of a variant are down.
 
 **Tests.** `TestRollbackNeedsNoVariantOfAServerThatHasJustCrashed`, `TestRollbackNeedsTheVariantOfAServerThatReturnsDuringItsReread`.
+The first failed on a machine that was suspended for 3 s at a time: that resets the tracker's uptime, so the crashed server was not yet absent, and the refusal was correct.
+It now repeats the crash only after such a reset.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
@@ -167,16 +168,23 @@ func TestClearHaltContinuesTheRolloutWithoutTheFailedServers(t *testing.T) {
 // waitForListedFailures returns once the controller has recorded expectedCount failures of the active release.
 func waitForListedFailures(t *testing.T, fleet *Fleet, expectedCount int) {
 	t.Helper()
+	WaitUntil(t, fmt.Sprintf("the tracker lists %d failures", expectedCount), func() bool {
+		snapshot := fetchSnapshot(t, fleet)
+		return len(snapshot.ListFailures(record.DefaultChannel, snapshot.State.GetChannel(record.DefaultChannel).Active)) == expectedCount
+	})
+}
+
+// fetchSnapshot returns the snapshot of the first tracker.
+func fetchSnapshot(t *testing.T, fleet *Fleet) *fleetstatus.Snapshot {
+	t.Helper()
 	operator, err := credentials.Load(fleet.OperatorCredentials)
 	require.NoError(t, err)
 	dialer := transport.NewDialer(operator, transport.Options{})
 	defer dialer.Close()
 	tracker := trackerclient.NewClient([]string{fleet.Trackers[0].Address}, dialer)
-	WaitUntil(t, fmt.Sprintf("the tracker lists %d failures", expectedCount), func() bool {
-		snapshot, err := tracker.GetSnapshot(t.Context())
-		require.NoError(t, err)
-		return len(snapshot.ListFailures(record.DefaultChannel, snapshot.State.GetChannel(record.DefaultChannel).Active)) == expectedCount
-	})
+	snapshot, err := tracker.GetSnapshot(t.Context())
+	require.NoError(t, err)
+	return snapshot
 }
 
 func TestFailuresInTwoRacksHaltTheFleet(t *testing.T) {

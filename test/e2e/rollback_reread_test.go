@@ -71,9 +71,24 @@ func TestRollbackNeedsNoVariantOfAServerThatHasJustCrashed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fleet := startMixedFleetWithoutOrigin(t, true)
-			fleet.Agents[1].Kill()
-			fleet.WaitUntilServers("is reachable only if it runs", func(server ServerStatus) bool { return (server.State == "unreachable") == (server.Name == "agent-2") })
-			fleet.MustRun(append([]string{"rollback", "v1"}, args...)...)
+			crashed := fleet.Agents[1]
+			var result Result
+			// Silence counts only within the tracker's uptime, which a stall or an overload resets. A refusal is then correct.
+			WaitUntil(t, "the rollback succeeds, or the tracker has been listening since the crash", func() bool {
+				if !crashed.IsRunning() {
+					crashed.Start()
+				}
+				fleet.WaitUntilServers("is reachable", func(server ServerStatus) bool { return server.State != "unreachable" })
+				crashed.Kill()
+				crashTime := time.Now()
+				fleet.WaitUntilServers("is reachable only if it runs", func(server ServerStatus) bool {
+					return (server.State == "unreachable") == (server.Name == crashed.Name)
+				})
+				result = fleet.Run(append([]string{"rollback", "v1"}, args...)...)
+				silentDuration := time.Since(crashTime)
+				return result.ExitCode == 0 || fetchSnapshot(t, fleet).Uptime >= silentDuration
+			})
+			result.RequireSuccess(t)
 			require.Equal(t, "v1", fleet.GetStatus().TargetRelease)
 		})
 	}
