@@ -36,7 +36,7 @@ func (v *View) selectFallback(target Release) Release {
 	}
 	for _, release := range []Release{newRelease(v.Channel.Active), newRelease(rollout.GetFallback(v.Channel))} {
 		switch {
-		case !isUsable(release), release.Position.Compare(v.SkippedPosition) <= 0, slices.Contains(v.inputs.Assignment.BlockedPositions, release.Position):
+		case !isUsable(release), release.Position.Compare(v.SkippedPosition) <= 0, v.isBlockedFallback(release):
 		case isOwnSelectable && release.Position.Compare(own.Position) <= 0:
 		case isOwnSelectable && v.isUnobserved(release.Position):
 			return Release{} // It may have failed here, or else own is older than the server's last good release.
@@ -48,6 +48,13 @@ func (v *View) selectFallback(target Release) Release {
 		return own
 	}
 	return Release{}
+}
+
+// isBlockedFallback reports whether the controller withholds release. That does not count if release has succeeded here since the state
+// of an outdated disk: it would be LastGood on the lost one, and the block may stem from an earlier failure that the disk has reported again.
+func (v *View) isBlockedFallback(release Release) bool {
+	isLostLastGood := v.LastGood.Name != "" && release.Position == v.inputs.Assignment.LoadedPosition && v.hasLoadedAfterLastGood()
+	return !isLostLastGood && slices.Contains(v.inputs.Assignment.BlockedPositions, release.Position)
 }
 
 // isLastResort reports whether a revert may go to own if no later release works. A withdrawn one must be the last that the service has loaded.
@@ -84,10 +91,12 @@ func (v *View) updateSkippedPosition() {
 
 // mayHaveLeftLastGood reports whether a release after LastGood has succeeded here without a trace on the disk, or may have.
 func (v *View) mayHaveLeftLastGood() bool {
-	isLater := func(position record.Position) bool { return position.Compare(v.LastGood.Position) > 0 }
-	loadedPosition := v.inputs.Assignment.LoadedPosition
-	return isLater(loadedPosition) && loadedPosition.Compare(v.AbandonedPosition) > 0 ||
-		v.IsRestored && isLater(v.inputs.Assignment.UnobservedPosition) && !v.hasOperatorConsent()
+	return v.hasLoadedAfterLastGood() || v.IsRestored && v.inputs.Assignment.UnobservedPosition.Compare(v.LastGood.Position) > 0 && !v.hasOperatorConsent()
+}
+
+// hasLoadedAfterLastGood reports whether the controller has seen a success here that follows every one on the disk.
+func (v *View) hasLoadedAfterLastGood() bool {
+	return v.inputs.Assignment.LoadedPosition.Compare(getMaxPosition(v.LastGood.Position, v.AbandonedPosition)) > 0
 }
 
 // replaceWithdrawnFallback selects Fallback again before a revert. A plan's rollback may start after the attempt for Current, and yet precede its position.

@@ -75,7 +75,7 @@ func TestHaltedRollbackLeavesTheRunningReleaseAsTheFallback(t *testing.T) {
 		s.inputs.Assignment.BlockedPositions = []record.Position{s.channel.Active.Position}
 		expected := []string{"switch v3", "load v3", "switch v2", "load v2"}
 		if hasLoadedRollback {
-			s.inputs.Assignment.LoadedPosition, expected = s.channel.Active.Position, expected[:2]
+			s.inputs.Assignment.LoadedPosition, expected = s.channel.Active.Position, []string{"switch v3", "load v3", "switch v1", "load v1"}
 		}
 		s.publishRelease("v3")
 		s.failingActions = []string{"load v3"}
