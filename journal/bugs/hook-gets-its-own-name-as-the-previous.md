@@ -6,6 +6,8 @@
 
 **Cause.** `Decide` and `finishSwitch` take the name of `Current` for every switch, also for one to another position of the same release whose hook has not finished.
 
-**Open; no fix was attempted.** Both could keep `PreviousName` in that case.
+**Fix.** Such a switch keeps the previous name, as a repeated hook does. That also applies to a promotion during the canary's hook, and to a rollback to a release whose hook has failed. After a success, the previous release is still the same one.
 
-**Test.** Expected failure: `TestRollbackThatCancelsARevertKeepsThePreviousName`.
+**Cost.** None.
+
+**Tests.** `TestRollbackThatCancelsARevertKeepsThePreviousName`, `TestRollbackToTheCurrentReleaseNamesItAsThePreviousOnlyAfterItsSuccess`.

@@ -67,7 +67,7 @@ func (v *View) selectAction() Action {
 	}
 	action := Action{Kind: v.Attempt.Action, Release: v.Attempt.Release, PreviousName: v.PreviousName}
 	if action.Release != v.Current {
-		action.PreviousName = v.Current.Name
+		action.PreviousName = v.getPreviousName(action.Release)
 	}
 	v.isActionRunning, v.wasDrained, v.IsDrained = true, v.IsDrained, v.IsDrained || action.Kind == ActionDrain
 	if action.Kind == ActionLoad && v.Current != (Release{}) {

@@ -187,7 +187,7 @@ func (m *Machine) finishSwitch() {
 	if attempt.Release.Position != m.Current.Position { // Another variant belongs to the same rollout.
 		m.Fault = Failure{}
 	}
-	m.PreviousName, m.Current, m.LinkedName = m.Current.Name, attempt.Release, ""
+	m.PreviousName, m.Current, m.LinkedName = m.getPreviousName(attempt.Release), attempt.Release, ""
 	m.IsObserved, m.IsConfirmed, m.HasHookCrashed = attempt.NeedsGrant, false, false
 	if m.config.HasHooks() && !attempt.SkipsHooks {
 		attempt.Action = ActionLoad

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestRollbackThatCancelsARevertKeepsThePreviousName(t *testing.T) {
@@ -19,5 +17,23 @@ func TestRollbackThatCancelsARevertKeepsThePreviousName(t *testing.T) {
 	require.Equal(t, string(ActionCancel), s.startGrantedAction())
 	s.FinishAction(Result{IsCancelled: true})
 	s.runActionsUntil("load v1")
-	knownissue.ExpectFailure(t, "the hook of a rollback that cancels a revert gets its own release as the previous one", s.PreviousName == "v1")
+	require.Equal(t, "v2", s.PreviousName)
+}
+
+func TestRollbackToTheCurrentReleaseNamesItAsThePreviousOnlyAfterItsSuccess(t *testing.T) {
+	for expectedName, failingActions := range map[string][]string{"v1": {"load v2"}, "v2": nil} {
+		s := newTestServer(Config{HasPreActivationHook: true})
+		s.publishRelease("v2")
+		s.failingActions = failingActions
+		s.runActions()
+		s.publishRollback("v2")
+		s.restartProcess() // The hooks are then not skipped.
+		s.inputs.Assignment.GrantedPosition = s.channel.Active.Position
+		for _, expectedKind := range []ActionKind{ActionDrain, ActionSwitch, ActionLoad} {
+			action := s.Decide(s.getInputs())
+			require.Equal(t, expectedKind, action.Kind)
+			require.Equal(t, expectedName, action.PreviousName)
+			s.FinishAction(Result{})
+		}
+	}
 }

@@ -112,7 +112,7 @@ type State struct {
 	// Current is the release of the last switch, and HookState the progress of its activation.
 	Current   Release               `json:"current,omitzero"`
 	HookState fleetstatus.HookState `json:"hook_state,omitempty"`
-	// PreviousName is that of the release before the last switch.
+	// PreviousName is the result of getPreviousName for the last switch.
 	PreviousName string  `json:"previous_name,omitempty"`
 	Attempt      Attempt `json:"attempt,omitzero"`
 	// LastGood is the last release whose activation has succeeded. After the loss of the State it has only a digest.
@@ -175,6 +175,15 @@ func (s *State) IsBelowFailure() bool {
 
 func (s *State) hasSucceeded() bool {
 	return s.Current != Release{} && (s.HookState == fleetstatus.HookNone || s.HookState == fleetstatus.HookSucceeded)
+}
+
+// getPreviousName returns the name of the release that a switch to target replaces. A switch to
+// another position of Current continues an activation that has not succeeded, and so replaces the same one.
+func (s *State) getPreviousName(target Release) string {
+	if target.hasNameAndIDOf(s.Current) && !s.hasSucceeded() {
+		return s.PreviousName
+	}
+	return s.Current.Name
 }
 
 func (s *State) newFailure(release Release, cause string) Failure {
