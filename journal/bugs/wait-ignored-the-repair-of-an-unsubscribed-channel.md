@@ -6,7 +6,7 @@
 
 **Cause.** The agent updated `current.incomplete` only for subscribed channels.
 
-**Fix.** It also updates the mark of every other channel whose release is open. Only damage sets such a mark, since the release may be closed before a pending check ends.
+**Fix.** It also updates the mark of every other channel whose release is open. Only a damaged or missing piece sets such a mark, since the release may be closed before a pending check ends.
 
 **Cost and limits.** Each pass of the reconciler visits every active channel in memory. The agent does not check a release that no subscribed channel has, so its mark stays even after a manual repair.
 

@@ -1,11 +1,13 @@
 # `wait` misses damage of an unsubscribed channel that is found at a start
 
-**Found by.** A model, as an independent tester, with real processes. It is open.
+**Found by.** A model, as an independent tester, with real processes.
 
 **How it showed.** Two channels shared a release, which lost a file while the agent was stopped. The agent started without the second channel. `wait` blocked for the first, and exited with 0 for the second.
 
-**Cause.** By reading, [the mark of an unsubscribed channel](wait-ignored-the-repair-of-an-unsubscribed-channel.md) needs `GetDamagedPieceCount`, which omits what is missing when the release is opened.
+**Cause.** [The mark of an unsubscribed channel](wait-ignored-the-repair-of-an-unsubscribed-channel.md) needs `GetDamagedPieceCount`, which omits what is missing when the release is opened.
 
-**Fix.** None was attempted. It must tell missing pieces from those whose check is pending, since nothing removes a mark once the release is closed.
+**Fix.** An extent that the scan of the stored files has not found sets the mark too. One that only awaits its sync does not, since nothing removes a mark once the release is closed.
 
-**Test.** The expected failure `TestWaitBlocksOnAnUnsubscribedChannelWhoseFileIsMissingAtTheStart`.
+**Cost.** None.
+
+**Test.** `TestWaitBlocksOnAnUnsubscribedChannelWhoseFileIsMissingAtTheStart`.

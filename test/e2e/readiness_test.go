@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestWaitAndTheProbeAgreeOnDamage(t *testing.T) {
@@ -135,5 +133,8 @@ func TestWaitBlocksOnAnUnsubscribedChannelWhoseFileIsMissingAtTheStart(t *testin
 		return Run(t, "wait", "--data-dir", agent.DataDirectory, "--channel", channel, "--timeout", "1s")
 	}
 	WaitUntil(t, "wait blocks on the default channel", func() bool { return strings.Contains(runWait("default").Stderr, "incomplete") })
-	knownissue.ExpectFailure(t, "a file that is missing at the start marks no unsubscribed channel as incomplete", runWait("asr").ExitCode == 0)
+	WaitUntil(t, "wait blocks on the unsubscribed channel", func() bool { return strings.Contains(runWait("asr").Stderr, "incomplete") })
+	fleet.Origins[0].Start()
+	WaitUntil(t, "wait succeeds after the repair", func() bool { return runWait("asr").ExitCode == 0 })
+	requireSameTree(t, source, filepath.Join(agent.DataDirectory, "channels/asr/current"))
 }

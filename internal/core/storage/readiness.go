@@ -62,17 +62,25 @@ func (s *Store) UpdateIncompleteMark(channel string) {
 }
 
 // UpdateUnsubscribedMarks is UpdateIncompleteMark for the other channels, whose release is open if a subscribed channel has it too.
-// That release may be closed at any time, after which nothing removes a mark. So only damage sets one, and a pending check does not.
+// That release may be closed at any time, after which nothing removes a mark. So only a damaged or missing piece sets one, and a pending check does not.
 func (s *Store) UpdateUnsubscribedMarks(isSubscribed func(channel string) bool) {
 	s.incompleteMarks.mutex.Lock()
 	defer s.incompleteMarks.mutex.Unlock()
 	for channel, id := range s.listActivated() {
 		if r := s.getOpenRelease(id); r != nil && !isSubscribed(channel) {
-			if isComplete := r.isComplete(); isComplete || r.GetDamagedPieceCount() > 0 {
+			if isComplete := r.isComplete(); isComplete || r.GetDamagedPieceCount() > 0 || r.hasMissingExtents() {
 				s.storeIncompleteMarkLocked(channel, !isComplete)
 			}
 		}
 	}
+}
+
+// hasMissingExtents is false until the stored files have been scanned and the manifest is bound, and for extents that only await a sync.
+func (r *Release) hasMissingExtents() bool {
+	isScanned := r.isLoaded.Load() && r.committed.Load() != nil
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return isScanned && r.missingBytes > 0
 }
 
 // storeIncompleteMarkLocked requires the mutex of incompleteMarks.
