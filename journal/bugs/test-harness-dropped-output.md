@@ -6,7 +6,7 @@
 in `TestOriginEvictsOldestReleaseForSpace`, `TestVerifyChecksBytesAndSignature`, `TestPublishFromRegistry` and `TestReportShowsAFailureThatFollowsTheLastHook`.
 
 **Cause.** Inferred from the code, and not reproduced. The harness set `exec.Cmd.WaitDelay` to 1 s, since a hook may inherit a pipe. After that time `Wait` closes the pipes,
-whether or not the test's goroutines have read them, and the harness ignored its error. Those tests were among the first of their package, when the machine is busiest.
+whether or not the test's goroutines have read them, and the harness ignored its error. [Large buffers](large-buffers-suspended-every-test.md) suspended the test process for several seconds.
 
 **Fix.** The harness owns the pipes, and copies their unread bytes once the process has exited. `runHook` had the same mistake. The product and the assertions are unchanged.
 

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -42,11 +44,32 @@ func RemoveTree(tb testing.TB, directory string) {
 	require.NoError(tb, os.RemoveAll(directory))
 }
 
+// maxBufferSize bounds the buffers of a test. The race detector cannot be preempted while it
+// processes a buffer, so a garbage collection meanwhile suspends every test of the package.
+const maxBufferSize = 64 << 20
+
 // GenerateBytes returns size incompressible bytes that depend only on seed.
 func GenerateBytes(seed byte, size int) []byte {
+	if size > maxBufferSize {
+		panic(fmt.Sprintf("size %d exceeds maxBufferSize: use WriteRelease or generateStream", size))
+	}
 	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data) // never fails
+	_, _ = io.ReadFull(generateStream(seed, size), data) // never fails
 	return data
+}
+
+// generateStream returns the bytes of GenerateBytes without a buffer.
+func generateStream(seed byte, size int) io.Reader {
+	return io.LimitReader(rand.NewChaCha8([32]byte{seed}), int64(size))
+}
+
+// writeStream creates the file at path with content.
+func writeStream(tb testing.TB, path string, content io.Reader) {
+	tb.Helper()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(tb, err)
+	_, err = io.Copy(file, content)
+	require.NoError(tb, errors.Join(err, file.Close()))
 }
 
 // WriteFiles returns a new directory that holds files, keyed by slash-separated path.
@@ -65,10 +88,9 @@ func WriteFiles(tb testing.TB, files map[string][]byte) string {
 // config.json. Releases with different seeds share no piece.
 func WriteRelease(tb testing.TB, seed byte, size int) string {
 	tb.Helper()
-	return WriteFiles(tb, map[string][]byte{
-		"model.bin":   GenerateBytes(seed, size),
-		"config.json": fmt.Appendf(nil, `{"seed": %d}`, seed),
-	})
+	directory := WriteFiles(tb, map[string][]byte{"config.json": fmt.Appendf(nil, `{"seed": %d}`, seed)})
+	writeStream(tb, filepath.Join(directory, "model.bin"), generateStream(seed, size))
+	return directory
 }
 
 // DescribeTree maps the path of each file under directory to its hash and its
@@ -83,8 +105,14 @@ func DescribeTree(directory string) (map[string]string, error) {
 		if err != nil {
 			return err
 		}
-		content, err := fs.ReadFile(tree, path)
-		descriptions[path] = fmt.Sprintf("sha256=%x executable=%t", sha256.Sum256(content), info.Mode()&0o100 != 0)
+		file, err := tree.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		hash := sha256.New()
+		_, err = io.Copy(hash, file)
+		descriptions[path] = fmt.Sprintf("sha256=%x executable=%t", hash.Sum(nil), info.Mode()&0o100 != 0)
 		return err
 	})
 }

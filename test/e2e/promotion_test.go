@@ -8,8 +8,7 @@ import (
 
 func TestStreamedPromotionSendsNoMoreThanAFirstPublication(t *testing.T) {
 	t.Parallel()
-	model, tuned := generateStreamedModel()
-	base, source := WriteFiles(t, map[string][]byte{"model.safetensors": model}), WriteFiles(t, map[string][]byte{"model.safetensors": tuned})
+	base, source := writeStreamedModels(t)
 	measurePublication := func(isPromotion bool) (report sizeReport, wireShare float64) {
 		f := &deltaFleet{Fleet: StartFleet(t, 0), t: t, metricsAddresses: map[*Node]string{}, baselines: map[*Node]float64{}}
 		f.startMeasuredAgent("r1")

@@ -1,30 +1,48 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"io"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// generateStreamedModel returns a safetensors file that publish streams, and one that differs from it by a small delta.
-func generateStreamedModel() (model, tuned []byte) {
+// tunedStream inverts one bit in every 200 bytes of weights.
+type tunedStream struct {
+	weights io.Reader
+	offset  int
+}
+
+func (s *tunedStream) Read(buffer []byte) (int, error) {
+	const stride = 200
+	count, err := s.weights.Read(buffer)
+	for index := (stride - s.offset%stride) % stride; index < count; index += stride {
+		buffer[index] ^= 1
+	}
+	s.offset += count
+	return count, err
+}
+
+// writeStreamedModels returns a directory with a safetensors file that publish streams, and one that differs from it by a small delta.
+func writeStreamedModels(t *testing.T) (model, tuned string) {
+	t.Helper()
 	const sizeBytes, headerSize = 270 << 20, 248
-	header := fmt.Sprintf("%-*s", headerSize, fmt.Sprintf(`{"weight":{"dtype":"BF16","shape":[%d],"data_offsets":[0,%d]}}`, sizeBytes/2, sizeBytes))
-	model = slices.Concat(binary.LittleEndian.AppendUint64(nil, headerSize), []byte(header), GenerateBytes(1, sizeBytes))
-	tuned = slices.Clone(model)
-	for offset := 8 + headerSize; offset < len(tuned); offset += 200 {
-		tuned[offset] ^= 1
+	header := fmt.Appendf(binary.LittleEndian.AppendUint64(nil, headerSize), "%-*s", headerSize, fmt.Sprintf(`{"weight":{"dtype":"BF16","shape":[%d],"data_offsets":[0,%d]}}`, sizeBytes/2, sizeBytes))
+	model, tuned = t.TempDir(), t.TempDir()
+	for directory, weights := range map[string]io.Reader{model: generateStream(1, sizeBytes), tuned: &tunedStream{weights: generateStream(1, sizeBytes)}} {
+		writeStream(t, filepath.Join(directory, "model.safetensors"), io.MultiReader(bytes.NewReader(header), weights))
 	}
 	return model, tuned
 }
 
 func TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase(t *testing.T) {
 	t.Parallel()
-	model, tuned := generateStreamedModel()
-	fleet, source := StartFleet(t, 1), WriteFiles(t, map[string][]byte{"model.safetensors": model})
+	source, tuned := writeStreamedModels(t)
+	fleet := StartFleet(t, 1)
 	fleet.MustRun("publish", source, "--name", "old", "--wait")
 	publishSequence(t, fleet, 1, 12, 1000, "--wait")
 	fleet.Agents[0].Stop()
@@ -33,7 +51,7 @@ func TestPullGetsAnOldStreamedReleaseFromItsRepublishedDeltaBase(t *testing.T) {
 	fleet.StartAgent("ams", "r1")
 	WaitUntil(t, "the new server is registered", func() bool { return len(fleet.GetStatus().Servers) == 1 })
 	fleet.MustRun("publish", source, "--name", "republished", "--stage", "--wait")
-	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.safetensors": tuned}), "--name", "tuned", "--wait")
+	fleet.MustRun("publish", tuned, "--name", "tuned", "--wait")
 	fleet.Origins[0].Stop()
 
 	expected, err := DescribeTree(source)

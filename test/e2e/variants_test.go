@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -299,13 +300,16 @@ func TestVariantsFromAHub(t *testing.T) {
 func TestVariantsSurviveAnOriginThatLosesItsDiskBetweenThem(t *testing.T) {
 	t.Parallel()
 	fleet, release := startMixedFleet(t), writeVariants(t, 1)
+	gate := installUploadGate(t, fleet)
 	fleet.MustRun("pause") // so that only the publisher can restore the first variant
-	publish := fleet.StartCommand(release.buildArgs("publish", "v1", "--upload-rate", "4Mbit", "--copies", "1")...)
+	const firstVariantSize = tokenizerSize + engineSize
+	publish := gate.startPartialUpload(firstVariantSize+engineSize/16, slices.Concat([]string{release.source, "--name", "v1", "--copies", "1"}, variantArgs)...)
 	publish.WaitForStderr("(2 of 2)")
 	origin := fleet.Origins[0]
 	origin.Kill()
 	origin.EraseDataDirectory()
 	origin.Start()
+	publish.SendSignal(syscall.SIGCONT)
 	publish.Wait().RequireSuccess(t)
 	fleet.MustRun("resume")
 	fleet.MustRun("activate", "v1", "--wait")

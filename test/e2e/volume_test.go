@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,12 +73,18 @@ func (v volume) flipBit(content []byte) {
 	image, err := os.OpenFile(v.imagePath, os.O_RDWR, 0)
 	require.NoError(v.t, err)
 	defer image.Close()
-	mapped, err := unix.Mmap(int(image.Fd()), 0, volumeSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	require.NoError(v.t, err)
-	offset := bytes.Index(mapped, content)
-	require.GreaterOrEqual(v.t, offset, 0)
-	mapped[offset] ^= 1
-	require.NoError(v.t, unix.Munmap(mapped))
+	const stride = 1 << 20
+	block := make([]byte, stride+len(content))
+	for start := int64(0); start < volumeSize; start += stride {
+		count, err := image.ReadAt(block, start)
+		require.True(v.t, err == nil || errors.Is(err, io.EOF), err)
+		if offset := bytes.Index(block[:count], content); offset >= 0 {
+			_, err = image.WriteAt([]byte{content[0] ^ 1}, start+int64(offset))
+			require.NoError(v.t, err)
+			return
+		}
+	}
+	v.t.Fatal("the image does not contain content")
 }
 
 // freezeWrites blocks every write to the volume until thaw is called, or the test ends.
