@@ -84,13 +84,13 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 		}
 	}
 	t.controller.servers = servers
-	listeningTime := min(now.Sub(leaderSince), t.measureListeningTime(now))
+	listeningTime, fleet := min(now.Sub(leaderSince), t.measureListeningTime(now)), t.ledger.GetNewest().GetState()
 	for _, listed := range t.listKnownServers(now, listeningTime) {
-		member, status := listed.member, listed.status
-		isReachable := t.controller.reportOrder.acceptReport(member.GetName(), status, listed.isReachable, now)
+		member, topologyMember, status := listed.member, listed.member.ToTopologyMember(), listed.status
+		isReachable := t.controller.reportOrder.acceptReport(&fleet, topologyMember, status, listed.isReachable, now)
 		hasLeft := listed.removalCause == membership.RemovalDeparted && !isReachable
 		server := rollout.Server{
-			Member: member.ToTopologyMember(), HasReport: status.details != nil, IsReachable: isReachable,
+			Member: topologyMember, HasReport: status.details != nil, IsReachable: isReachable,
 			HasDeparted: member.GetHasDeparted() && !isReachable || hasLeft, HasLeft: hasLeft, JoinPosition: listed.joinPosition,
 			SilentTime: min(t.measureSilence(status, now), listeningTime), FollowsCleanExit: status.followsCleanExit, RemovalPosition: listed.removalPosition,
 			HasExited: t.controller.legacyProcessStates[member.GetName()] == processEnded, RecordPosition: record.DecodePosition(status.details.GetRecordPosition()),
