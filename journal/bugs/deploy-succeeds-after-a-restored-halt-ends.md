@@ -1,11 +1,13 @@
-# `deploy` succeeds as soon as a restored halt ends (open)
+# `deploy` succeeded as soon as a restored halt ended
 
 **Found by.** A model, as an independent tester, with real processes.
 
-**How it shows.** Emptied trackers let a halted plan succeed on a new server, and the earlier servers restore the halt. After `clear-halt` or `retry-hook`, `deploy` exits with 0 although most servers have yet to activate the release.
+**How it showed.** Emptied trackers let a halted plan succeed on a new server, and the earlier servers restored the halt. After `clear-halt` or `retry-hook`, `deploy` exited with 0 although most servers had yet to activate the release.
 
-**Cause.** `hasRestoredHalt` [withholds the success](deploy-succeeded-during-a-restored-halt.md) only while the halt stands.
+**Cause.** `hasRestoredHalt` [withheld the success](deploy-succeeded-during-a-restored-halt.md) only while the halt stood.
 
-**Fix.** None was attempted. A true success that a copy has restored also has `LacksHistory`, so waiting for pending servers would withdraw that one too. The controller would have to store that it has restored a halt.
+**Fix.** A success with `LacksHistory` is `in_progress` while an available server has yet to replace an earlier release. That also covers a false success that no halt has preceded, so a stored mark of the restored halt was rejected.
 
-**Test.** The expected failure `TestEndOfARestoredHaltIsNoSuccessWhileServersArePending`.
+**Cost.** A true success that emptied trackers have restored waits for such a server too, even one that cannot download, until it is cordoned. Meanwhile the release is a rollback target only if it runs on 75% of the observed servers.
+
+**Test.** `TestEndOfARestoredHaltIsNoSuccessWhileServersArePending`.

@@ -20,14 +20,33 @@ type RecordedOutcome struct {
 	Outcome Outcome
 	// IsFailureUnconfirmed is set if Outcome is OutcomeFailed, but no server has reported a failure, or the tracker has missed the end.
 	IsFailureUnconfirmed bool
+	// HasPlanFailed is set if the plan had halted or rolled back when its release was replaced. A tolerated failure does not set it.
+	HasPlanFailed bool
 }
 
 // OutcomeFinder returns the RecordedOutcome of the rollout of a release.
 type OutcomeFinder func(*record.Release) RecordedOutcome
 
-// HasSucceeded reports whether the controller has recorded the success of the rollout, and has restored no halt that
-// precedes it. Outcome may still differ; see applySilenceAfterSuccess.
-func (r *Rollout) HasSucceeded() bool { return r.controlled.hasSucceeded() && !r.hasRestoredHalt() }
+// HasSucceeded reports whether the controller has recorded the success of the rollout, and the servers that it
+// may have omitted neither halt it nor are pending. Outcome may still differ; see applySilenceAfterSuccess.
+func (r *Rollout) HasSucceeded() bool { return r.hasRecordedSuccess() && !r.awaitsEarlierServers() }
+
+// hasRecordedSuccess reports whether the controller has recorded a success, and has restored no halt that precedes it.
+func (r *Rollout) hasRecordedSuccess() bool {
+	return r.controlled.hasSucceeded() && !r.hasRestoredHalt()
+}
+
+// awaitsEarlierServers reports whether the trackers lack the history of the rollout, and a server has yet to replace an earlier release.
+// Emptied trackers may have recorded the success before they knew of that server.
+func (r *Rollout) awaitsEarlierServers() bool {
+	c := r.controlled
+	return c.state.LacksHistory && slices.ContainsFunc(r.Servers, func(server *Node) bool {
+		entry, loadedPosition := c.state.GetEntry(server.Name), c.snapshot.Controller.Channels[c.channelName].LoadedPositions[server.Name]
+		runsEarlierRelease := server.ActiveRelease != "" && server.ActiveRelease != r.Release.Name
+		runsFirstHook := entry.Phase == rollout.PhaseGranted && !entry.IsExempt && loadedPosition.Compare(r.Release.Position) < 0
+		return (server.Phase == PhaseDownloading || server.Phase == PhaseActivating) && !server.IsDuplicate && (runsEarlierRelease || runsFirstHook)
+	})
+}
 
 // hasRestoredHalt reports whether emptied trackers have recorded a success without the servers whose failures halt the release.
 // A halt without a plan or a canary has no HaltingCount, so only the servers' results distinguish it from one that has followed a success.
@@ -55,7 +74,7 @@ func (r *Rollout) IsControlled() bool {
 // ListBlockingFailures returns the failures that keep the controller from recording a success until an
 // operator's command. They include those of servers that have left the fleet.
 func (r *Rollout) ListBlockingFailures() []rollout.Failure {
-	if r.HasSucceeded() || r.Plan != nil && !r.IsHalted() {
+	if r.hasRecordedSuccess() || r.Plan != nil && !r.IsHalted() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.controlled.failures), func(failure rollout.Failure) bool {
@@ -70,10 +89,12 @@ func (r *Rollout) ListBlockingFailures() []rollout.Failure {
 // selectOutcome takes a success from the servers' reports only if they need no grant, or the controller is not running.
 func (r *Rollout) selectOutcome() Outcome {
 	switch observed := SelectOutcome(r.Role, r.PhaseCounts); {
-	case r.HasSucceeded() && r.isMostlyUnhealthy():
+	case r.hasRecordedSuccess() && r.isMostlyUnhealthy():
 		return OutcomeFailed
 	case r.HasSucceeded():
 		return cmp.Or(r.silenceOutcome, OutcomeSucceeded)
+	case r.hasRecordedSuccess():
+		return cmp.Or(r.silenceOutcome, OutcomeInProgress)
 	case len(r.ListBlockingFailures()) > 0, r.Plan == nil && hasFailures(r.PhaseCounts):
 		return OutcomeFailed
 	case r.Plan != nil, r.hasRestoredHalt(), observed == OutcomeSucceeded && r.IsControlled() && r.controlled.snapshot.HasLeader():

@@ -47,11 +47,11 @@ func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string,
 	}
 	hasPlan := collectPlannedPositions(records, channelName) // A report may have ended before the last step had baked.
 	for _, past := range s.ResolvePastRollouts(channelName, slices.Collect(maps.Values(collectPastRollouts(channel, records, channelName)))) {
-		// A hook may have ended between the command's observation and its commit.
+		// A hook or a plan may have ended between the command's observation and its commit.
 		signed, recorded := Outcome(past.Outcome), table.outcomes[past.Release.Position]
 		hasHookFailed := recorded == OutcomeFailed && !findOutcome(&past.Release).IsFailureUnconfirmed
 		isOutdated := signed == OutcomeSuperseded && !hasPlan[past.Release.Position] && (recorded == OutcomeSucceeded || !past.IsGood && hasHookFailed) ||
-			signed == OutcomeRolledBack && hasHookFailed
+			signed == OutcomeSuperseded && findOutcome(&past.Release).HasPlanFailed || signed == OutcomeRolledBack && hasHookFailed
 		if signed != "" && !isOutdated {
 			table.outcomes[past.Release.Position], table.isGood[past.Release.Position] = signed, past.IsGood
 		}

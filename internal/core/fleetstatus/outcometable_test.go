@@ -56,3 +56,19 @@ func TestReleaseThatIsReplacedDuringItsDownloadIsSuperseded(t *testing.T) {
 	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", fixture.WithDownload(v1, 1, 1)))
 	require.EqualValues(t, fleetstatus.OutcomeSuperseded, snapshot.DescribeRollout(record.DefaultChannel, v1).DescribeReplacement(v2).Outcome)
 }
+
+func TestPlanThatRollsBackJustBeforeAFixHasFailed(t *testing.T) {
+	fixed := record.Channel{Active: v3, PastRollouts: []record.PastRollout{{Release: *v2, Outcome: "superseded"}}}
+	getOutcome := func(plan *record.Plan, hasPlanFailed bool) fleetstatus.Outcome {
+		records := newRecords(
+			newChannelState(record.ActionPublish, record.DefaultChannel, record.Channel{Active: v2, Plan: plan}),
+			newChannelState(record.ActionPublish, record.DefaultChannel, fixed))
+		return fixture.NewSnapshot(fixed).ListOutcomes(records, record.DefaultChannel, func(*record.Release) fleetstatus.RecordedOutcome {
+			return fleetstatus.RecordedOutcome{Outcome: fleetstatus.OutcomeFailed, HasPlanFailed: hasPlanFailed}
+		})[v2.Position]
+	}
+	plan := &record.Plan{ReleasePosition: v2.Position}
+	require.Equal(t, fleetstatus.OutcomeFailed, getOutcome(nil, false))
+	require.Equal(t, fleetstatus.OutcomeFailed, getOutcome(plan, true))
+	require.Equal(t, fleetstatus.OutcomeSuperseded, getOutcome(plan, false), "the plan has tolerated the failure")
+}

@@ -25,6 +25,7 @@ func NewOutcomeFinder(reports []Report) fleetstatus.OutcomeFinder {
 				return fleetstatus.RecordedOutcome{
 					Outcome:              cmp.Or(outcomes[report.State], fleetstatus.OutcomeUnknown),
 					IsFailureUnconfirmed: report.State == StateFailed && (report.FailedCount == 0 || report.IsEndUnobserved),
+					HasPlanFailed:        report.HasPlanFailed,
 				}
 			}
 		}

@@ -8,12 +8,12 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// applyPlanFailures reports whether the controller has rolled back the plan of the open rollout, and marks the servers that have caused that.
+// applyPlanFailures reports whether the controller has halted or rolled back the plan of the open rollout, and marks the servers that have caused that.
 // The controller records the failure and the rollback in one change, so no snapshot has both the failure and the release.
 func (r *rollout) applyPlanFailures(snapshot *fleetstatus.Snapshot) bool {
 	report := &r.Report
 	state := snapshot.Controller.Channels[r.Key.Channel].FindRollout(report.Position)
-	if state == nil || state.Result != controller.ResultRolledBack {
+	if state == nil || state.Result != controller.ResultRolledBack && !r.isPlanHalted(snapshot, state) {
 		return false
 	}
 	for _, failure := range snapshot.Controller.ListFailures(snapshot.State, r.Key.Channel, report.Position) {
@@ -31,6 +31,15 @@ func (r *rollout) applyPlanFailures(snapshot *fleetstatus.Snapshot) bool {
 	}
 	r.addSample(report.ActivatedCount, false)
 	return true
+}
+
+// isPlanHalted reports whether every failure that has halted the plan of state still stands. The controller resets Halt once the release is replaced.
+func (r *rollout) isPlanHalted(snapshot *fleetstatus.Snapshot, state *controller.Rollout) bool {
+	failures := snapshot.ListFailures(r.Key.Channel, &record.Release{Name: state.ReleaseName, Position: state.Position})
+	failures = slices.DeleteFunc(failures, func(failure controller.Failure) bool {
+		return !failure.IsHalting || !fleetstatus.IsFinalFailure(failure)
+	})
+	return state.Result == controller.ResultNone && state.HaltingCount > 0 && len(failures) >= state.HaltingCount
 }
 
 // hasPlanJustSucceeded reports whether the open rollout awaited only its bake or the controller at the last step, and has since succeeded.

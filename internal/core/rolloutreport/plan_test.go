@@ -63,3 +63,29 @@ func TestPlanThatIsReplacedJustAfterItsSuccessHasCompleted(t *testing.T) {
 		require.Equal(t, expected, tracker.listAll()[0].State)
 	}
 }
+
+func TestPlanThatFailsJustBeforeItsReplacementHasFailed(t *testing.T) {
+	halting := fixture.FailedEntry
+	halting.IsHalting = true
+	retrying := halting
+	retrying.Phase, retrying.IsRetry = controller.PhaseGranted, true
+	for name, test := range map[string]struct {
+		result       controller.Result
+		haltingCount int
+		entry        controller.Entry
+		hasFailed    bool
+	}{
+		"rollback":          {controller.ResultRolledBack, 1, halting, true},
+		"halt":              {controller.ResultNone, 1, halting, true},
+		"retry":             {controller.ResultNone, 1, retrying, false},
+		"tolerated failure": {controller.ResultNone, 0, fixture.FailedEntry, false},
+	} {
+		tracker, replaced := newTestTracker(t), newSnapshot(record.Channel{}, runsV2, runsV2)
+		state := fixture.EditRollout(replaced, v2)
+		state.Result, state.HaltingCount, state.Entries["a"] = test.result, test.haltingCount, test.entry
+		tracker.observe(1, newBakingSnapshot(0, runsV2, fixture.WithGrantRequest(v2)))
+		tracker.observe(1, replaced)
+		recorded := NewOutcomeFinder(tracker.listAll())(v2)
+		require.Equal(t, []bool{test.hasFailed, test.hasFailed}, []bool{recorded.HasPlanFailed, recorded.Outcome == fleetstatus.OutcomeFailed}, name)
+	}
+}

@@ -203,7 +203,7 @@ func (r *rollout) leaveRecord(snapshot *fleetstatus.Snapshot, now time.Time) {
 		return
 	}
 	channel, gap := snapshot.State.GetChannel(r.Key.Channel), now.Sub(r.Progress.UpdatedAt)
-	hasPlanFailed := r.applyPlanFailures(snapshot)
+	r.Report.HasPlanFailed = r.applyPlanFailures(snapshot)
 	r.Report.IsEndUnobserved = r.Report.IsEndUnobserved || gap > maxStepInterval
 	commitIndex := slices.IndexFunc(channel.Recent, func(release record.Release) bool {
 		return release.Name == r.Report.Release && release.Position.Compare(r.Report.Position) > 0
@@ -213,7 +213,7 @@ func (r *rollout) leaveRecord(snapshot *fleetstatus.Snapshot, now time.Time) {
 		r.Report.State, r.Report.EndedAt, r.Report.Position, r.Report.IsEndUnobserved = StateUnknown, r.Progress.UpdatedAt, channel.Recent[commitIndex].Position, true
 	case r.Progress.CommittedAt.IsZero():
 		r.Report.State, r.Report.EndedAt = StateAbandoned, now
-	case hasPlanFailed && state != StateFailed:
+	case r.Report.HasPlanFailed && state != StateFailed:
 		r.Report.State, r.Report.EndedAt, r.Report.IsEndLate = StateFailed, now, r.Report.IsEndLate || gap > maxStepInterval
 	case state == StateInProgress && gap <= maxStepInterval && r.hasPlanJustSucceeded(snapshot):
 		r.Report.State, r.Report.EndedAt, r.Report.HasCompleted = StateCompleted, now, true

@@ -66,6 +66,8 @@ type Report struct {
 	IsEndLate bool `json:"is_end_late"`
 	// HasCompleted stays set if a server that was absent reopens a completed rollout.
 	HasCompleted bool `json:"has_completed"`
+	// HasPlanFailed is set if the plan had halted or rolled back when its release left the record.
+	HasPlanFailed bool `json:"has_plan_failed,omitempty"`
 	// UnobservedSeconds is the part of the rollout during which the tracker was not running.
 	UnobservedSeconds float64 `json:"unobserved_seconds"`
 	Phases            []Phase `json:"phases"`
