@@ -6,10 +6,9 @@
 
 **Cause.** The halt on failures of most servers also applied after the success, when departed servers no longer count.
 
-**Fix.** After the success, that rule needs a failure of a server that has joined since the release was selected. The success removes `HasJoined` from the failures that it tolerates. A server that reaches emptied trackers after the success, and already reports its failure, has not joined either.
+**Fix.** After the success, that rule counts only the failures of servers that have joined since the release was selected. The success removes `HasJoined` from the failures that it tolerates. A server that reaches emptied trackers after the success, and already reports its failure, has not joined either, unless its copy of the halts lacks that success. The trackers replace that copy only once the controller has seen the failure.
+Two earlier versions of the fix were incomplete, as a model found by reading. One failure of a joined server let the tolerated ones count again, and a false success of emptied trackers tolerated returning failures of most servers.
 
-**Cost.** After the success, failures of the plan's original servers halt it only beyond `--max-failures`.
+**Cost.** After the success, failures of the plan's original servers halt it only beyond `--max-failures`. After the loss of the trackers' disks, a tolerated failure counts in the majority again if its server was down from before the success.
 
-**Limits.** By reading, the tolerated failures still count in that majority beside a later failure of a joined server.
-
-**Tests.** `TestScaleInAfterASuccessHaltsNothingForAToleratedFailure`, `TestToleratedFailuresThatReachEmptiedTrackersLateHaltNoSuccess` and `TestFailuresOfMostServersHaltASuccessIfTheyHaveJoinedSinceThen`.
+**Tests.** `TestScaleInAfterASuccessHaltsNothingForAToleratedFailure`, `TestToleratedFailureCountsInNoMajorityAfterASuccess`, `TestReturningFailuresOfMostServersHaltOnlyASuccessThatTheyHaveMissed`, `TestToleratedFailuresThatReachEmptiedTrackersLateHaltNoSuccess` and `TestFailuresOfMostServersHaltASuccessIfTheyHaveJoinedSinceThen`.

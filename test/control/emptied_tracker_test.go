@@ -187,21 +187,36 @@ func TestPromotionOnANewServerErasesNoFailureOfACanary(t *testing.T) {
 	}
 }
 
-func TestPublicationOnANewServerErasesNoFailureOfAReplacedRelease(t *testing.T) {
-	w := newWorldWithObservedRelease(t, 4)
-	w.replaceFailedRelease(false)
+// republishOnNewServer lets v2 fail, replaces it by v3, and publishes it again to a new server of emptied trackers.
+func (w *world) republishOnNewServer(isCanary bool) {
+	if w.replaceFailedRelease(isCanary); isCanary {
+		w.requireCommit(record.ActionActivate, w.promoteStaged)
+	}
 	w.requireSuccess("v3")
 	w.replaceFleetByNewServer()
 	w.requireSuccess("v3")
 	delete(w.plans, "v2")
 	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
 	w.requireSuccess("v2")
+}
+
+func TestPublicationOnANewServerErasesNoFailureOfAReplacedRelease(t *testing.T) {
+	w := newWorldWithObservedRelease(t, 4)
+	w.republishOnNewServer(false)
+	w.requireRestoredHalt(w.servers[:4])
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.requireSuccess("v2")
+}
+
+func TestPublicationOnANewServerErasesNoFailureOfAReplacedCanary(t *testing.T) {
+	w := newWorldWithObservedRelease(t, 4)
+	w.republishOnNewServer(true)
 	w.forgetAttempts()
 	for _, each := range w.servers[:4] {
 		each.startProcess()
 	}
 	w.runFor(quiescenceTime)
-	knownissue.ExpectFailure(t, "a release that has failed its plan reaches the returning servers without clear-halt", len(w.listAttemptedNames("v2")) > 0)
+	knownissue.ExpectFailure(t, "a release that has failed on a canary reaches the returning servers without clear-halt", len(w.listAttemptedNames("v2")) > 0)
 }
 
 // deployAboveLostHalt halts v2, lets it succeed on a new server of emptied trackers, and then starts a plan of v3 that halts repeatedly.

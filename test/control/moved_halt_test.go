@@ -8,7 +8,6 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestMovedPlanKeepsAHaltDuringWhichServersHaveJoined(t *testing.T) {
@@ -52,7 +51,25 @@ func TestMovedPlanKeepsAFailureToleratedBesideADepartedServer(t *testing.T) {
 		return w.findRollout("v2").IsHalted() || w.findRollout("v2").Result == rollout.ResultRolledBack
 	}
 	require.False(t, hasFailed())
+	for range 2 {
+		w.requireCommit(record.ActionConfirm, moveActiveRelease)
+		w.runFor(2 * rollout.LossTimeout)
+		require.False(t, hasFailed())
+	}
+}
+
+func TestMovedPlanCountsADepartedServerAndItsReplacementAsOne(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 3, 2), newRackPlan()
+	w.makeEphemeral(defaultExpireAfter)
+	plan.MaxFailureCount, plan.BakeDuration, w.defects["v2"] = 2, time.Hour, defect{kind: defectFailsHook, serverName: "r0-0"}
+	w.deployUntilBaking(plan)
+	w.findServer("r0-1").stopProcess()
+	replacement := w.addServer("r0", 9, nil)
+	w.waitUntil("the replacement", func() bool { return replacement.servedName == "v2" })
+	w.runFor(2 * rollout.LossTimeout)
 	w.requireCommit(record.ActionConfirm, moveActiveRelease)
-	w.runFor(10 * time.Second)
-	knownissue.ExpectFailure(t, "after a recovery, a server that has activated the release and left no longer counts in its step", hasFailed())
+	w.runFor(2 * rollout.LossTimeout)
+	require.Zero(t, w.findRollout("v2").Result)
+	replacement.servedName = ""
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"), "2 of 3 servers have failed")
 }

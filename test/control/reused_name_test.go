@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // passesHaltAsAReplacement reports whether a new machine activates the release of a halted plan, under the name of a healthy server that retire has stopped.
@@ -83,9 +83,28 @@ func TestReplacementAfterARestartOfTheTrackersFailsNoTolerantPlan(t *testing.T) 
 }
 
 func TestReplacementAfterACleanExitPassesNoHalt(t *testing.T) {
-	hasPassed := passesHaltAsAReplacement(t, func(w *world, replaced *server) {
+	require.False(t, passesHaltAsAReplacement(t, func(w *world, replaced *server) {
 		replaced.stopProcess()
 		w.runFor(5 * time.Second)
-	})
-	knownissue.ExpectFailure(t, "a new machine inherits the activation of the server whose name it takes after a clean exit", hasPassed)
+	}))
+}
+
+func TestSilenceOfAReplacementBeforeItsGrantFailsNoPlan(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 3, 2), newRackPlan()
+	plan.BakeDuration = 10 * time.Minute
+	w.deployUntilBaking(plan)
+	replaced := w.findServer("r0-0")
+	replaced.stopProcess()
+	w.requireCommit(record.ActionPause, func(next *edit) { next.fleet.Limits.IsPaused = true })
+	replaced.servedName = ""
+	replaced.restartWithEmptyDisk()
+	w.waitUntil("the replacement", func() bool { return w.findRollout("v2").Entries["r0-0"].ReplacementCount == 1 })
+	replaced.killProcess()
+	w.runFor(2 * rollout.LossTimeout)
+	require.Empty(t, w.listFailedNames("v2"))
+	replaced.startProcess()
+	w.requireCommit(record.ActionResume, func(next *edit) { next.fleet.Limits.IsPaused = false })
+	w.waitUntil("the activation", func() bool { return replaced.servedName == "v2" })
+	replaced.killProcess()
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"), "its silence counts after the grant")
 }

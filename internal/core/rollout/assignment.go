@@ -153,7 +153,10 @@ func (s State) Assign(fleet record.State, channelName string, member topology.Me
 		}
 	}
 	assignment.LoadedPosition, assignment.UnobservedPosition = controlled.findLoadedPosition(member.Name), controlled.UnobservedPosition
-	if controlled.FailureBackup.supersedes(report.FailureBackup) {
+	// applyFailures reads from the copy of a failed server whether that has seen the success of the plan.
+	failed := controlled.FindRollout(report.FailedPosition)
+	isFailureUnseen := failed != nil && failed.LacksHistory && failed.Result == ResultSucceeded && findPlan(channel, failed.Position) != nil && failed.Entries[member.Name].Phase == 0
+	if !isFailureUnseen && controlled.FailureBackup.supersedes(report.FailureBackup) {
 		assignment.FailureBackup = controlled.FailureBackup
 	}
 	running := controlled.FindRollout(report.RunningPosition)
@@ -201,7 +204,8 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 		return BlockNone
 	}
 	own, effective := rollout.Entries[member.Name], c.getEffectiveEntry(rollout, member.Name)
-	hasActivated := (own.Phase == PhaseObserved || own.Phase == PhaseConfirmed) && own.Presence != PresenceDeparted && !report.hasWrongVariant()
+	hasActivated := (own.Phase == PhaseObserved || own.Phase == PhaseConfirmed) && own.Presence != PresenceDeparted && !report.hasWrongVariant() &&
+		!isUngrantedReplacement(rollout, report, own)
 	if own.Cause != "" && report.RunningName == "" && rollout.GetHalt(member.Location) != HaltNone {
 		hasActivated = false // With the release, its new disk would show a success to trackers that lose their state.
 	}

@@ -46,6 +46,11 @@ func (b FailureBackup) supersedes(other FailureBackup) bool {
 	return other == "" || other == b || isBackupSuperseded(other.decode(), b.decode())
 }
 
+// predatesSuccess reports whether b is a copy without the success of the rollout at position.
+func (b FailureBackup) predatesSuccess(position record.Position) bool {
+	return b != "" && Result(findBackupRollout(b.decode(), position).GetResult()) != ResultSucceeded
+}
+
 // isBackupSuperseded reports whether own has a later epoch than other, or its epoch, its step, and all of its successes and failures.
 func isBackupSuperseded(other, own *trackerpb.FailureBackup) bool {
 	if own.GetEpoch() != other.GetEpoch() {

@@ -99,7 +99,7 @@ func (r *Rollout) setEntry(nodeName string, entry Entry) {
 func (p *pass) newEntry(rollout *Rollout, server *Server) Entry {
 	staged := p.channel.Staged
 	return Entry{
-		Location: server.Location, IsLate: rollout.IsBaking, HasJoined: p.mayHaveJoined(server),
+		Location: server.Location, IsLate: rollout.IsBaking, HasJoined: p.mayHaveJoined(server) || p.hasJoinedBeforeMove(rollout, server.Name),
 		IsCanary: staged != nil && (staged.Position == rollout.Position || p.findHeir(rollout.ReleaseName, rollout.Position) == staged),
 	}
 }
@@ -153,7 +153,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 		return revokeGrant(entry)
 	case server.IsReachable, !entry.isMonitored():
 		entry.Presence, entry.IsRestoredSilence = PresenceReporting, false
-	case server.HasDeparted && entry.Phase == PhaseObserved:
+	case server.HasDeparted && entry.Phase == PhaseObserved, server.isAbsent() && isUngrantedReplacement(rollout, server.Report, entry):
 		entry.Presence, entry.HadRelease = PresenceDeparted, false
 	case server.isAbsent() && p.isObservedUnderCordon(server.Name, entry):
 		entry.Phase, entry.Presence, entry.HasSwitched = PhaseAbsent, PresenceReporting, true
@@ -183,6 +183,11 @@ func (p *pass) countReplacement(rollout *Rollout, server *Server, entry Entry) E
 	return entry
 }
 
+// isUngrantedReplacement reports whether countReplacement has counted the server, and entry still has the activation of its predecessor.
+func isUngrantedReplacement(rollout *Rollout, report Report, entry Entry) bool {
+	return entry.Phase == PhaseObserved && entry.Cause == "" && entry.ReplacementCount > 0 && !entry.HasSwitched && report.RunningPosition.Compare(rollout.Position) < 0
+}
+
 // isObservedUnderCordon reports whether a silence that begins now is maintenance. The server then counts like
 // one that is down before its turn, also after uncordon. A silence during a hook, or from before the cordon, still counts.
 func (p *pass) isObservedUnderCordon(nodeName string, entry Entry) bool {
@@ -207,8 +212,8 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 	isRunning := report.RunningPosition == rollout.Position || report.hasWrongVariant() && report.RunningName == rollout.ReleaseName
 	switch {
 	case report.FailedPosition == rollout.Position && report.FailureRecordPosition.Compare(entry.RecordPosition) >= 0, p.hasUnlistedFailure(rollout, server, entry):
-		if entry.Phase == 0 && rollout.Result == ResultSucceeded && rollout.LacksHistory {
-			entry.HasJoined = false // An earlier cluster has granted the server.
+		if entry.Phase == 0 && rollout.Result == ResultSucceeded && rollout.LacksHistory && !report.FailureBackup.predatesSuccess(rollout.Position) {
+			entry.HasJoined = false // An earlier cluster has granted the server, and its success has tolerated the failure.
 		}
 		entry.Phase, entry.Cause, entry.RecordPosition, entry.IsRetry = PhaseFailed, truncateCause(report.FailureCause), report.FailureRecordPosition, false
 		entry.RevokedRetryPosition = record.Position{}

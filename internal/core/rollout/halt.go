@@ -200,14 +200,10 @@ func (p *pass) listPlanHaltCauses(rollout *Rollout, failures []Failure) []Failur
 	if len(failures) > rollout.ToleratedCount || rollout.keepsHalt(failures) {
 		return failures
 	}
-	// Without a failure of a server that has joined, only a scale-in makes failures a majority after the success.
-	if rollout.Result == ResultSucceeded && !slices.ContainsFunc(failures, func(failure Failure) bool { return failure.HasJoined }) {
-		return nil
-	}
 	// A server that has activated the release, or has failed, still counts after its removal or under a cordon.
 	// A departed server and its replacement count as one.
 	members := map[string]topology.Member{}
-	for name, entry := range rollout.Entries {
+	for name, entry := range p.mergeContinuedEntries(rollout) {
 		if (entry.Phase == PhaseObserved || entry.Phase == PhaseAbsent && entry.HasSwitched) && !entry.isFailure() || !p.fleet.IsCordoned(name) {
 			members[name] = entry.toMember(name)
 		}
@@ -221,7 +217,10 @@ func (p *pass) listPlanHaltCauses(rollout *Rollout, failures []Failure) []Failur
 		}
 	}
 	listMajority := func(isSelected func(topology.Member) bool) []Failure {
-		selected := slices.DeleteFunc(slices.Clone(failures), func(failure Failure) bool { return !isSelected(members[failure.NodeName]) })
+		selected := slices.DeleteFunc(slices.Clone(failures), func(failure Failure) bool {
+			// After the success, only a scale-in would make a majority of the failures of servers that have not joined.
+			return !isSelected(members[failure.NodeName]) || rollout.Result == ResultSucceeded && !failure.HasJoined
+		})
 		if len(selected) == 0 {
 			return nil
 		}

@@ -57,18 +57,24 @@ func (p *pass) canResumeLostGrant(rollout *Rollout, server *Server) bool {
 		p.computeSlotCount(rollout, server.Location)
 }
 
-// markUnobservedPromotion sets LacksHistory if the active release was staged when the trackers lost their disks,
-// and they have received no FailureBackup since, so that the failure of a canary may be unknown.
+// markUnobservedPromotion sets LacksHistory if the active release was staged when the trackers lost their disks, or had been
+// replaced without a good rollout, and they have received no FailureBackup since, so that its earlier failures may be unknown.
 func (p *pass) markUnobservedPromotion() {
 	if p.channel.Active == nil || p.FailureBackup.decode().GetEpoch() >= minIntactEpoch {
 		return
 	}
 	rollout := p.FindRollout(p.channel.Active.Position)
-	rollout.LacksHistory = rollout.LacksHistory || rollout.Result == ResultNone && !p.channel.Active.IsMoved() &&
-		slices.ContainsFunc(p.listSources(rollout), func(source *Rollout) bool { return source.Position == p.UnobservedPosition && !source.LacksHistory })
+	if rollout.Result != ResultNone || p.channel.Active.IsMoved() {
+		return
+	}
+	wasStaged := slices.ContainsFunc(p.listSources(rollout), func(source *Rollout) bool { return source.Position == p.UnobservedPosition && !source.LacksHistory })
+	wasReplaced := rollout.InheritsFailures && slices.ContainsFunc(p.channel.PastRollouts, func(past record.PastRollout) bool {
+		return past.Release.Name == rollout.ReleaseName && !past.IsGood && past.Release.Position.Compare(p.UnobservedPosition) < 0
+	})
+	rollout.LacksHistory = rollout.LacksHistory || wasStaged || wasReplaced
 }
 
-// isUnobservedPromotion reports whether markUnobservedPromotion has marked rollout, and that has another position than the staged release.
+// isUnobservedPromotion reports whether markUnobservedPromotion has marked rollout, and that has another position than the staged or replaced release.
 func (p *pass) isUnobservedPromotion(rollout *Rollout) bool {
 	return rollout.LacksHistory && rollout.Position.Compare(p.UnobservedPosition) > 0
 }

@@ -120,3 +120,17 @@ func TestToleratedFailuresThatReachEmptiedTrackersLateHaltNoSuccess(t *testing.T
 	require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), 2)
 	require.False(t, state.Channels["llm"].FindRollout(fleet.Position).HasHalt())
 }
+
+func TestToleratedFailureCountsInNoMajorityAfterASuccess(t *testing.T) {
+	fleet, servers := newMovedFleet()
+	fleet.Channels["llm"].Plan.MaxFailureCount = 2
+	var channel Channel
+	succeeded := channel.addRollout(fleet.Position, "v2")
+	succeeded.Result, succeeded.StepIndex = ResultSucceeded, 1
+	for index, server := range servers {
+		succeeded.Entries[server.Name] = Entry{Phase: PhaseFailed, Cause: "exit status 1", HasJoined: index == 0, Location: server.Location}
+	}
+	state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}})
+	require.Len(t, state.ListFailures(fleet, "llm", fleet.Position), 2)
+	require.False(t, state.Channels["llm"].FindRollout(fleet.Position).HasHalt())
+}

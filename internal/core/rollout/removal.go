@@ -19,7 +19,7 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 		entry.Presence = PresenceReporting
 	case entry.Phase == PhaseGranted && cause == membership.RemovalDeparted && p.isTrusted(rollout):
 		return Entry{}
-	case (entry.Phase == PhaseObserved && hasLeftCleanly || isRetiredUnderCordon) && p.isInRunningPlan(p.channel, rollout.Position):
+	case (entry.Phase == PhaseObserved && hasLeftCleanly || isRetiredUnderCordon) && (p.isInRunningPlan(p.channel, rollout.Position) || p.continuesAsPlan(rollout)):
 		entry.Phase, entry.Presence, entry.HadRelease = PhaseObserved, PresenceDeparted, false // It still counts among the servers of its step.
 	case !hasLeftCleanly && p.isObservedUnderCordon(nodeName, entry):
 		entry.Phase, entry.HasSwitched = PhaseAbsent, true

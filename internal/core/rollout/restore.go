@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"rackswarm/internal/format/record"
@@ -196,7 +197,7 @@ func (p *pass) continueFailures(release *record.Release, isSelected func(Entry) 
 	}
 	moved, hasLaterEntry := p.FindRollout(release.Position), map[string]bool{}
 	for _, source := range p.listSources(moved)[1:] {
-		isContinued := source.Position == release.ContinuedPosition || p.channel.TranslatePosition(source.Position) == release.Position
+		isContinued := p.isMovedFrom(release, source)
 		for name, entry := range source.Entries {
 			if isContinued && isSelected(entry) && moved.Entries[name].Phase <= PhaseUnknown && !hasLaterEntry[name] {
 				moved.Entries[name] = entry
@@ -204,6 +205,45 @@ func (p *pass) continueFailures(release *record.Release, isSelected func(Entry) 
 			hasLaterEntry[name] = hasLaterEntry[name] || entry.Phase > PhaseUnknown
 		}
 	}
+}
+
+// isMovedFrom reports whether one or more recoveries have moved release from the position of source.
+func (p *pass) isMovedFrom(release *record.Release, source *Rollout) bool {
+	return source.Position != release.Position && (source.Position == release.ContinuedPosition || p.channel.TranslatePosition(source.Position) == release.Position)
+}
+
+// continuesAsPlan reports whether a recovery has moved the release of the running plan from the position of source.
+func (p *pass) continuesAsPlan(source *Rollout) bool {
+	active := p.channel.Active
+	return active != nil && continuesRollout(active) && p.isInRunningPlan(p.channel, active.Position) && source.ReleaseName == active.Name && p.isMovedFrom(active, source)
+}
+
+// listContinuedRollouts returns the earlier rollouts of the running plan of rollout, newest first. Without a move there is none.
+func (p *pass) listContinuedRollouts(rollout *Rollout) []*Rollout {
+	if findPlan(p.channel, rollout.Position) == nil || !continuesRollout(p.channel.Active) {
+		return nil
+	}
+	return slices.DeleteFunc(p.listSources(rollout), func(source *Rollout) bool { return !p.continuesAsPlan(source) })
+}
+
+// mergeContinuedEntries returns the entries of rollout, and for each other server its last one in listContinuedRollouts.
+// So a server that has left before a move still counts in its step. The caller must not modify the result.
+func (p *pass) mergeContinuedEntries(rollout *Rollout) map[string]Entry {
+	sources := p.listContinuedRollouts(rollout)
+	if len(sources) == 0 {
+		return rollout.Entries
+	}
+	entries := map[string]Entry{}
+	for _, source := range slices.Backward(sources) {
+		maps.Copy(entries, source.Entries)
+	}
+	maps.Copy(entries, rollout.Entries)
+	return entries
+}
+
+// hasJoinedBeforeMove reports whether the server may have replaced one that had left the plan of rollout before a recovery moved that.
+func (p *pass) hasJoinedBeforeMove(rollout *Rollout, nodeName string) bool {
+	return slices.ContainsFunc(p.listContinuedRollouts(rollout), func(source *Rollout) bool { return source.Entries[nodeName].isReplacement() })
 }
 
 // AwaitsRetryAfterMove reports whether only a retry-hook lets member activate the moved release, since clear-halt has accepted

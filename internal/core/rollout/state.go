@@ -169,7 +169,7 @@ type Rollout struct {
 	// PredatesController is set if agents that predate the controller can read a record with the release.
 	PredatesController bool
 	// LacksHistory is set if a cluster has started without a state of the rollout, as after the loss of the trackers' disks.
-	// The promotion of a staged release without a state has it too.
+	// The promotion of a staged or replaced release without a state has it too.
 	LacksHistory bool
 	// Entries, by node name, omits the servers that need no grant, and those that have since loaded a later release.
 	Entries map[string]Entry

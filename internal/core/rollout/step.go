@@ -209,7 +209,7 @@ func (p *pass) countOffsetFailures(rollout *Rollout, failedCount int, isSelected
 // One that has joined before the bake and left again has replaced none if the servers from before the plan are all still there.
 func (p *pass) countDepartures(rollout *Rollout, isSelected func(topology.Member) bool) (departedCount, replacedCount int) {
 	originalCount, departedOriginalCount, departedEarlyCount := 0, 0, 0
-	for name, entry := range rollout.Entries {
+	for name, entry := range p.mergeContinuedEntries(rollout) {
 		if !isSelected(entry.toMember(name)) {
 			continue
 		}
