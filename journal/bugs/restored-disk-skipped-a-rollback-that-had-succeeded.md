@@ -8,8 +8,8 @@
 
 **Fix.** The decision ends once the controller has seen a release after the disk's last good one succeed there. On a restored disk, it also ends if the trackers have lost the results of such a release.
 
-**Regression.** A second tester found that a server which had reverted below its last good release then distrusted its intact disk, and stayed on a failed release. `abandoned_position` now stores the success that it has left.
+**Regression.** A second tester found that a server which had reverted below its last good release then distrusted its intact disk, and stayed on a failed release. `abandoned_position` now stores the success that it has left. A third found that `isLastResort` ignored that field, so such a server stayed down after a missed rollback to the abandoned release. Both now use `hasLoadedAfterLastGood`.
 
 **Cost.** One optional field in the activation state. After both a restore and that loss, a server may revert to a rollback that has failed on it, and stay down until the next command.
 
-**Tests.** `TestOutdatedDiskSkipsNoRollbackThatHasSucceededSince`, `TestServerThatHasRevertedBelowItsLastGoodReleaseTrustsItsDisk`.
+**Tests.** `TestOutdatedDiskSkipsNoRollbackThatHasSucceededSince`, `TestServerThatHasRevertedBelowItsLastGoodReleaseTrustsItsDisk`, `TestServerThatHasRevertedBelowItsLastGoodReleaseReturnsToItAfterAMissedRollback`.

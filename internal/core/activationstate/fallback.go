@@ -59,7 +59,7 @@ func (v *View) isBlockedFallback(release Release) bool {
 
 // isLastResort reports whether a revert may go to own if no later release works. A withdrawn one must be the last that the service has loaded.
 func (v *View) isLastResort(own Release, endPosition record.Position) bool {
-	isLastLoaded := own == v.LastGood && !v.IsRestored && v.inputs.Assignment.LoadedPosition.Compare(own.Position) <= 0
+	isLastLoaded := own == v.LastGood && !v.IsRestored && !v.hasLoadedAfterLastGood()
 	return isLastLoaded || !v.isFallbackWithdrawn(own, endPosition)
 }
 

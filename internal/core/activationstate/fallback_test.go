@@ -203,3 +203,18 @@ func TestServerThatHasRevertedBelowItsLastGoodReleaseTrustsItsDisk(t *testing.T)
 	s.publishRelease("v5")
 	require.Equal(t, []string{"switch v5", "load v5", "switch v2", "load v2"}, s.runActions())
 }
+
+func TestServerThatHasRevertedBelowItsLastGoodReleaseReturnsToItAfterAMissedRollback(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	for _, name := range []string{"v2", "v3"} {
+		s.inputs.HeldDigests = append(s.inputs.HeldDigests, s.publishRelease(name).ManifestDigest)
+		s.runActions()
+	}
+	s.inputs.Assignment.LoadedPosition = s.channel.Active.Position
+	s.failingActions = []string{"load v3", "load v4", "load v5"}
+	s.publishRelease("v4")
+	require.Equal(t, []string{"switch v4", "load v4", "switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
+	s.publishRollback("v3")
+	s.inputs.HeldDigests = append(s.inputs.HeldDigests, s.publishRelease("v5").ManifestDigest)
+	require.Equal(t, []string{"switch v5", "load v5", "switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
+}
