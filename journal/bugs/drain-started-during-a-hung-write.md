@@ -6,10 +6,10 @@
 
 **Cause.** Since [a hung write times out](hung-disk-kept-a-slot.md), the drain started although its start was not stored.
 
-**Fix.** A drain waits for a write that hangs or fails, as a switch does. With a grant, it fails after a minute and frees its slot.
+**Fix.** A drain waits for a write that hangs or fails, as a switch does. With a grant, it fails after a minute and frees its slot. That includes a write that fails for lack of space in spite of the reserve, except before the switch to a rollback: a restarted server repeats that activation even during a pause, which ends the drain.
 
-**Regression.** A second tester found that a drain which timed out before its start still counted, so the activation hook reloaded a server that was in service. The result now restores the earlier `IsDrained`.
+**Regression.** A second tester found that a drain which timed out before its start still counted, so the activation hook reloaded a server that was in service. The result now restores the earlier `IsDrained`. A third found the same after a `pause` during a shorter stall, which cancelled the drain between its write and its start. A drain now counts exactly if its process has started.
 
-**Cost and limits.** The reload of a server with a drain waits for its disk. By reading, a write that fails for lack of space in spite of the reserve still lets the drain start unstored.
+**Cost.** The reload of a server with a drain waits for its disk, and fails on one that stays too full for the reserve.
 
-**Tests.** `TestNoDrainStartsWhileItsWriteHangs`, `TestNoDrainStartsAfterItsWriteHasFailedUnlessTheDiskIsFull`, `TestDrainThatHasNotStartedNeedsNoUndrain`, `TestSkippedDrainKeepsAnEarlierOne`.
+**Tests.** `TestNoDrainStartsWhileItsWriteHangs`, `TestNoDrainStartsAfterItsWriteHasFailed`, `TestDrainThatHasNotStartedNeedsNoUndrain`, `TestDrainThatIsCancelledAfterItsWriteNeedsAnUndrainOnlyIfItHasStarted`, `TestSkippedDrainKeepsAnEarlierOne`. The full disk was found by reading, and is tested only with an injected error.

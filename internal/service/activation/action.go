@@ -26,7 +26,10 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 	return func(ctx context.Context, results chan<- activationstate.Result) {
 		startedAt := time.Now()
 		var err error
-		var isDrainSkipped bool
+		isDrainSkipped := action.Kind == activationstate.ActionDrain
+		if isDrainSkipped {
+			input.onStart = func() { isDrainSkipped = false }
+		}
 		switch action.Kind {
 		case activationstate.ActionSwitch:
 			err = a.retrySwitch(ctx, machine)
@@ -35,7 +38,6 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 		default:
 			if err = a.waitForBlockedHook(ctx); err == nil && action.Kind == activationstate.ActionDrain {
 				err = a.waitForStoredDrain(ctx, machine)
-				isDrainSkipped = err != nil
 			}
 			if err == nil {
 				err = a.runHook(ctx, action.Kind, input)
@@ -87,10 +89,12 @@ func (a *Activator) retrySwitch(ctx context.Context, machine *activationstate.Ma
 	})
 }
 
-// waitForStoredDrain delays a drain while the write of machine hangs or fails, except on a full disk, since a restarted server would not know that it is drained.
+// waitForStoredDrain delays a drain while the write of machine hangs or fails, since a restarted server would not know that it is drained.
+// A full disk delays no switch to a rollback: a restarted server repeats that activation even during a pause, which ends the drain.
 func (a *Activator) waitForStoredDrain(ctx context.Context, machine *activationstate.Machine) error {
 	return a.retryDuringDiskFault(ctx, machine, func() error {
-		if err := *a.saveError.Load(); !durable.IsOutOfSpace(err) {
+		isRollback := machine.Attempt.Purpose == activationstate.PurposeActivate && machine.Attempt.Release.IsRollback
+		if err := *a.saveError.Load(); !isRollback || !durable.IsOutOfSpace(err) {
 			return err
 		}
 		return nil

@@ -84,7 +84,9 @@ type Activator struct {
 	machine   activationstate.Machine
 	hookRunID string
 	disk      diskWriter
-	// After Open, only the writes of disk use stored. writeHistory is history.write, except in tests.
+	// hasDecided is set from the first decision. Until then the stored state is that of a clean exit, since a start may fail before Run.
+	hasDecided bool
+	// After Open, stored is used only by the writes of disk, and while none is blocked. writeHistory is history.write, except in tests.
 	stored       history
 	writeHistory func(history, string) error
 	backup       *history // until the first record
@@ -212,6 +214,7 @@ func (a *Activator) Run(ctx context.Context) {
 }
 
 func (a *Activator) decide() activationstate.Action {
+	a.hasDecided = true
 	a.published.moveHealthChecks(&a.machine)
 	hasDrainAdopter := a.hasDrainAdopter() // A channel that has become idle has called reportUndrain before.
 	if a.isUndrainedByOther() {
@@ -234,8 +237,12 @@ func (a *Activator) decide() activationstate.Action {
 
 // commitChanges stores the machine's state, and then publishes the machine. The next call repeats a failed write.
 func (a *Activator) commitChanges() {
+	machine := a.machine
+	if !a.hasDecided {
+		machine.Stop()
+	}
 	next := history{
-		State: a.machine.State, HookRunID: a.hookRunID, BlockedHookID: *a.blockedHookID.Load(), GapPosition: a.gapPosition,
+		State: machine.State, HookRunID: a.hookRunID, BlockedHookID: *a.blockedHookID.Load(), GapPosition: a.gapPosition,
 		IsUndrainKnown: a.machine.HookState == fleetstatus.HookFailed,
 	}
 	err := a.disk.runWrite(func() (err error) {
@@ -248,7 +255,9 @@ func (a *Activator) commitChanges() {
 	})
 	previous := a.published.snapshot.Load() // nil in Open
 	hasHookSucceeded := previous != nil && previous.HookState == fleetstatus.HookRunning && a.machine.HookState == fleetstatus.HookSucceeded
-	if hasHookSucceeded && err != nil && !durable.IsOutOfSpace(err) { // As in retrySwitch, a full disk fails no release.
+	// A full disk fails no rollback, and no release of which it has stored an earlier success.
+	isTolerated := durable.IsOutOfSpace(err) && (a.machine.Current.IsRollback || a.stored.State.LastGood == a.machine.Current)
+	if hasHookSucceeded && err != nil && !isTolerated {
 		a.machine.RecordUnstoredSuccess()
 	}
 	if err != nil && *a.saveError.Load() == nil {

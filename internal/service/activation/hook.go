@@ -48,6 +48,8 @@ type hookInput struct {
 	channel, releaseName, releasePath, previousName string
 	variant                                         string          // empty for a release without variants
 	output                                          *outputRecorder // may be nil
+	// onStart, unless nil, is called once the process of a command exists, and before it runs that.
+	onStart func()
 	// onExit, unless nil, is called between a successful Command and its HealthCheck.
 	onExit func(context.Context)
 }
@@ -106,6 +108,9 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 	unlockThread()
 	if err != nil {
 		return err
+	}
+	if input.onStart != nil {
+		input.onStart()
 	}
 	processes := hookProcesses{id: input.id}
 	_ = processes.markProcess(command.Process.Pid) // The process group and the environment still identify most descendants.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -16,7 +17,10 @@ import (
 	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/wakeup"
+	"rackswarm/test/knownissue"
 )
 
 func TestHealthIsReportedWhileTheDiskBlocksTheActivator(t *testing.T) {
@@ -172,37 +176,127 @@ func TestDrainThatHasNotStartedNeedsNoUndrain(t *testing.T) {
 	require.False(t, activator.machine.IsDrained)
 }
 
-func TestSuccessWhoseWriteFailsIsAFaultUnlessTheDiskIsFull(t *testing.T) {
-	for writeError, expectsFault := range map[error]bool{syscall.EROFS: true, syscall.EIO: true, syscall.ENOSPC: false} {
-		server := newTestServer(t, "true")
-		server.publishRelease("v1")
+func TestDrainThatIsCancelledAfterItsWriteNeedsAnUndrainOnlyIfItHasStarted(t *testing.T) {
+	for _, hasStarted := range []bool{false, true} {
+		server, drainedPath := newTestServer(t, "true"), filepath.Join(t.TempDir(), "drained")
+		server.activateRelease("v1")
+		server.hook.PreActivationCommand = "touch " + drainedPath + "; exec sleep 600"
+		server.publishRelease("v2")
 		activator := server.openActivator()
-		activator.writeHistory = func(next history, path string) error {
-			if next.State.HookState == fleetstatus.HookSucceeded {
-				return writeError
-			}
-			return next.write(path)
+		action := activator.decide()
+		require.Equal(t, activationstate.ActionDrain, action.Kind)
+		ctx, cancel := context.WithCancel(t.Context())
+		if !hasStarted {
+			activator.config.FlushReport = func(context.Context) { cancel() }
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		var running sync.WaitGroup
-		running.Go(func() { activator.Run(ctx) })
-		for activator.GetMachine().HookState != fleetstatus.HookSucceeded && ctx.Err() == nil {
-			server.changed.Wait(ctx)
+		results := make(chan activationstate.Result, 1)
+		go activator.prepareAction(action)(ctx, results)
+		if hasStarted {
+			waitForFile(t, drainedPath)
+			cancel()
 		}
-		report := activator.GetMachine().Evaluate(server.inputs).GetReport()
+		activator.machine.FinishAction(<-results)
 		cancel()
-		running.Wait()
-		require.Equal(t, fleetstatus.HookSucceeded, report.HookState)
-		require.Equal(t, expectsFault, report.Fault != "", writeError)
+		require.Equal(t, hasStarted, activator.machine.IsDrained)
 	}
 }
 
-func TestNoDrainStartsAfterItsWriteHasFailedUnlessTheDiskIsFull(t *testing.T) {
-	for writeError, expected := range map[error]error{syscall.EROFS: syscall.EROFS, syscall.ENOSPC: nil} {
-		activator := newTestServer(t, "true").openActivator()
-		activator.saveError.Store(&writeError)
+// failedWriteCases are the activations of a server that has run v1. isTolerated is set if they proceed without a stored state.
+var failedWriteCases = map[string]struct {
+	writeError              error
+	isRollback, isTolerated bool
+}{
+	"read-only disk":            {writeError: syscall.EROFS},
+	"I/O error":                 {writeError: syscall.EIO},
+	"full disk":                 {writeError: syscall.ENOSPC},
+	"I/O error during rollback": {writeError: syscall.EIO, isRollback: true},
+	"rollback on a full disk":   {writeError: syscall.ENOSPC, isRollback: true, isTolerated: true},
+}
+
+// openForSecondRelease activates v1, and returns a new process to which v2 is assigned.
+func (s *testServer) openForSecondRelease(isRollback bool) *Activator {
+	s.activateRelease("v1")
+	s.publishRelease("v2")
+	s.inputs.Fleet.Channels[record.DefaultChannel].Active.IsRollback = isRollback
+	return s.openActivator()
+}
+
+// runWithoutStoringSuccess returns the Fault of the report after a hook whose success is not stored because of writeError.
+func (s *testServer) runWithoutStoringSuccess(activator *Activator, writeError error) (fault string) {
+	isDone := func(state activationstate.State) bool {
+		return state.HookState == fleetstatus.HookSucceeded && state.Current.Position == s.inputs.Fleet.Position
+	}
+	activator.writeHistory = func(next history, path string) error {
+		if isDone(next.State) {
+			return writeError
+		}
+		return next.write(path)
+	}
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { activator.Run(ctx) })
+	for !isDone(activator.GetMachine().State) {
+		require.True(s.t, s.changed.Wait(ctx), "timeout before the success of the hook")
+	}
+	return activator.GetMachine().Evaluate(s.inputs).GetReport().Fault
+}
+
+func TestSuccessWhoseWriteFailsIsAFault(t *testing.T) {
+	for name, test := range failedWriteCases {
+		server := newTestServer(t, "true")
+		fault := server.runWithoutStoringSuccess(server.openForSecondRelease(test.isRollback), test.writeError)
+		require.Equal(t, test.isTolerated, fault == "", name)
+	}
+}
+
+func TestRepeatedSuccessThatAFullDiskCannotStoreIsNoFault(t *testing.T) {
+	server := newTestServer(t, "true")
+	server.activateRelease("v1")
+	activator := server.openActivator()
+	activator.machine.RequestReload()
+	activator.commitChanges()
+	require.Empty(t, server.runWithoutStoringSuccess(activator, syscall.ENOSPC))
+}
+
+func TestNoDrainStartsAfterItsWriteHasFailed(t *testing.T) {
+	for name, test := range failedWriteCases {
+		server := newTestServer(t, "true")
+		server.hook.PreActivationCommand = "true"
+		activator := server.openForSecondRelease(test.isRollback)
+		activator.writeHistory = func(history, string) error { return test.writeError }
+		require.Equal(t, activationstate.ActionDrain, activator.decide().Kind)
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		require.Equal(t, expected, activator.waitForStoredDrain(ctx, activator.GetMachine()))
+		require.Equal(t, test.isTolerated, activator.waitForStoredDrain(ctx, activator.GetMachine()) == nil, name)
 	}
+}
+
+func TestRenameThatHangsDoesNotFinishAfterARollback(t *testing.T) {
+	var switchedIDs []manifest.Digest
+	synctest.Test(t, func(t *testing.T) {
+		server, diskResumed := newTestServer(t, ""), make(chan struct{})
+		activator := server.openForSecondRelease(false)
+		server.beforeSwitch = func() { <-diskResumed } // A system call ignores the cancellation.
+		activator.config.OnChange = func() {
+			if id := activator.GetMachine().GetLinkedID(); !slices.Contains(switchedIDs, id) && wakeup.IsClosed(diskResumed) {
+				switchedIDs = append(switchedIDs, id)
+			}
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { activator.Run(ctx) })
+		synctest.Wait()
+		server.publishRelease("v1")
+		server.inputs.Fleet.Channels[record.DefaultChannel].Active.IsRollback = true
+		activator.Wake()
+		synctest.Wait()
+		close(diskResumed)
+		synctest.Wait()
+		cancel()
+		running.Wait()
+		require.Equal(t, computeID("v1"), server.linkedID, "the server follows the rollback afterwards")
+	})
+	knownissue.ExpectFailure(t, "a switch that is blocked in the kernel briefly links a release that a rollback has withdrawn", slices.Contains(switchedIDs, computeID("v2")))
 }
