@@ -19,13 +19,20 @@ func getSymlinkPath(dataDirectory, channel string) string {
 // GetActive returns the digest of the release that the symlink of channel points at, if there is one
 // and it had a file when the store was opened.
 func (s *Store) GetActive(channel string) (digest manifest.Digest, isActive bool) {
-	digest, isActive = readActiveDigest(s.directory, channel)
-	if s.isLost(channel, digest) {
+	path := getSymlinkPath(s.directory, channel)
+	target, err := os.Readlink(path) // only once, since a switch may replace it
+	if err != nil {
 		return manifest.Digest{}, false
+	}
+	if digest, isActive = parseDigest(filepath.Base(target)); s.isLost(channel, digest) {
+		return manifest.Digest{}, false
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Dir(path) + "/" + target // filepath.Join would resolve ".." without following symlinks.
 	}
 	// The target may have the name of a release, but be another directory.
 	if expected, err := os.Stat(s.GetReleasePath(digest)); isActive && err == nil {
-		if actual, _ := os.Stat(getSymlinkPath(s.directory, channel)); !os.SameFile(expected, actual) {
+		if actual, _ := os.Stat(target); !os.SameFile(expected, actual) {
 			return manifest.Digest{}, false
 		}
 	}

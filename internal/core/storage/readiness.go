@@ -37,6 +37,9 @@ func (s *Store) CheckActiveComplete(channel string) error {
 		return ErrNoActiveRelease
 	}
 	if r := s.getOpenRelease(id); r == nil || !r.isComplete() {
+		if nextID, _ := s.GetActive(channel); nextID != id { // The release may have been closed after a switch.
+			return s.CheckActiveComplete(channel)
+		}
 		return ErrIncomplete
 	}
 	return checkVariant(getSymlinkPath(s.directory, channel))
