@@ -8,8 +8,13 @@
 
 **Fix.** Each try needs the activator's last decision to be confirmed, and at most 5 s old. Otherwise it fails, which causes another decision and another try.
 
+**A second tester** froze the disk during the walk of the release's tree, which follows that check, and the server activated the withdrawn release 20 s after the rollback.
+The record and the confirmation are now checked again directly before the rename. A preparation of over 5 s needs a new confirmation. That limit triples after each refusal until a rename is permitted, since a disk that is always that slow might otherwise never switch.
+
 **Rejected.** Cancelling the attempt instead would write the history twice for each confirmation, and might never finish on a slow disk.
 
-**Cost and limits.** A switch whose history write takes over a second can need another confirmation, and then reports `cannot switch` for a second or more. A rename that itself hangs cannot be recalled: the server has that release until it learns of the rollback.
+**Cost and limits.** A switch whose history write takes over a second can need another confirmation, and then reports `cannot switch` for a second or more.
 
-**Tests.** `TestDelayedSwitchWaitsForAnotherConfirmation`, `TestDecisionConfirmsNoSwitchAfterALongDelay`.
+**Still open.** A `rename` call that itself blocks cannot be recalled: Linux cancels none, and removing `current.next` needs the same file system. The server has that release until it follows the rollback, at once if it has the record.
+
+**Tests.** `TestDelayedSwitchWaitsForAnotherConfirmation`, `TestDecisionConfirmsNoSwitchAfterALongDelay`, `TestActivationChecksItsPermissionDirectlyBeforeTheRename`, `TestSlowPreparationOfASwitchNeedsAnotherConfirmation`, and the expected failure `TestRenameThatHangsDoesNotFinishAfterARollback`.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,16 +22,24 @@ var ErrSymlinkNotSynced = errors.New("the symlink is switched, but not durable")
 // Unless it matches ErrSymlinkNotSynced, the symlink is unchanged after an error.
 // Activating a retained release is a rollback. The caller decides the order.
 func (s *Store) Activate(channel string, r *Release) (string, error) {
+	return s.ActivateIfPermitted(channel, r, permitSwitch)
+}
+
+func permitSwitch() error { return nil }
+
+// ActivateIfPermitted is Activate, and calls checkSwitch directly before the rename, since the steps
+// until then may block on the disk. An error of checkSwitch ends it. checkSwitch must not activate a release.
+func (s *Store) ActivateIfPermitted(channel string, r *Release, checkSwitch func() error) (string, error) {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	if err := s.activateRelease(channel, r); err != nil {
+	if err := s.activateRelease(channel, r, checkSwitch); err != nil {
 		return "", fmt.Errorf("activate release %s: %w", r.id, err)
 	}
 	return r.directory, nil
 }
 
-// activateRelease is Activate for a caller that holds activationMutex.
-func (s *Store) activateRelease(channel string, r *Release) error {
+// activateRelease is ActivateIfPermitted for a caller that holds activationMutex.
+func (s *Store) activateRelease(channel string, r *Release, checkSwitch func() error) error {
 	if !r.beginCall() {
 		return ErrClosed
 	}
@@ -54,9 +63,19 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 	if !r.checkSeals(0, len(r.files)) || isSwitch && !r.checkExemptions(channel, activeID) {
 		return ErrNotSealed
 	}
-	err := s.replaceSymlink(channel, r.id)
-	if durable.IsOutOfSpace(err) && s.releaseMetadataReserve() {
-		err = s.replaceSymlink(channel, r.id)
+	var checkErr error
+	renameIfPermitted := func(oldPath, newPath string) error {
+		if checkErr = cmp.Or(checkErr, checkSwitch()); checkErr != nil {
+			return checkErr
+		}
+		return s.disk.rename(oldPath, newPath)
+	}
+	err := s.replaceSymlink(channel, r.id, renameIfPermitted)
+	if checkErr == nil && durable.IsOutOfSpace(err) && s.releaseMetadataReserve() {
+		err = s.replaceSymlink(channel, r.id, renameIfPermitted)
+	}
+	if checkErr != nil {
+		return checkErr
 	}
 	// A rename may take effect although it reports an error.
 	if linkedID, _ := readActiveDigest(s.directory, channel); err != nil && (!isSwitch || linkedID != r.id) {
@@ -77,7 +96,7 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 }
 
 // replaceSymlink points the symlink of channel at a release by one atomic rename, without syncing.
-func (s *Store) replaceSymlink(channel string, id manifest.Digest) error {
+func (s *Store) replaceSymlink(channel string, id manifest.Digest, rename func(oldPath, newPath string) error) error {
 	path := getSymlinkPath(s.directory, channel)
 	if err := s.prepareSymlinkPath(channel); err != nil {
 		return err
@@ -102,14 +121,14 @@ func (s *Store) replaceSymlink(channel string, id manifest.Digest) error {
 		// A hard link keeps the spare for the next switch, but on tmpfs it counts as an inode.
 		if s.disk.link(sparePath, nextPath) == nil {
 			err = nil
-		} else if s.disk.rename(sparePath, path) == nil {
+		} else if rename(sparePath, path) == nil {
 			return nil
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return s.disk.rename(nextPath, path)
+	return rename(nextPath, path)
 }
 
 // syncSymlinks makes the symlink of every channel durable. A process may have died between the
@@ -181,7 +200,7 @@ func (s *Store) restoreSymlinks() {
 	s.hasUnsyncedSymlinks = s.hasUnsyncedSymlinks && s.syncSymlinks() != nil
 	for channel, expected := range s.listActivated() {
 		r := s.getOpenRelease(expected)
-		if actual, _ := s.GetActive(channel); r != nil && actual != expected && s.activateRelease(channel, r) == nil {
+		if actual, _ := s.GetActive(channel); r != nil && actual != expected && s.activateRelease(channel, r, permitSwitch) == nil {
 			r.logger.Warn("restored the current symlink, which another program had changed", "channel", channel)
 		}
 	}

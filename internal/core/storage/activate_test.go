@@ -1,10 +1,14 @@
 package storage
 
 import (
+	"errors"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
@@ -39,5 +43,71 @@ func TestActivationReportsWhetherAFaultFollowedTheRename(t *testing.T) {
 		store.restoreSymlinks()
 		require.False(t, store.hasUnsyncedSymlinks)
 		require.NoError(t, store.Close())
+	}
+}
+
+func TestActivationChecksItsPermissionDirectlyBeforeTheRename(t *testing.T) {
+	const channel = record.DefaultChannel
+	for _, isOutOfInodes := range []bool{false, true} {
+		var isSwitching, hasBlocked atomic.Bool
+		store := openStore(t, t.TempDir(), Options{intercept: func(op operation, path string, execute func() error) error {
+			if isSwitching.Load() && strings.HasSuffix(path, ".next") && (op == operationCreate || op == operationLink) {
+				if hasBlocked.Store(true); isOutOfInodes {
+					return syscall.ENOSPC
+				}
+			}
+			return execute()
+		}})
+		first, second := newFixture(content{"a": generateBytes(1, testPieceSize)}), newFixture(content{"a": generateBytes(2, testPieceSize)})
+		installRelease(t, store, first)
+		next := openDownload(t, store, second)
+		next.complete()
+		isSwitching.Store(true)
+		errWithdrawn := errors.New("release was withdrawn while the disk was blocked")
+		_, err := store.ActivateIfPermitted(channel, next.Release, func() error {
+			if hasBlocked.Load() {
+				return errWithdrawn
+			}
+			return nil
+		})
+		require.ErrorIs(t, err, errWithdrawn)
+		require.NotErrorIs(t, err, ErrDiskFailed)
+		store.restoreSymlinks()
+		activeID, _ := store.GetActive(channel)
+		require.Equal(t, first.digest, activeID)
+
+		_, err = store.Activate(channel, next.Release)
+		require.NoError(t, err)
+		activeID, _ = store.GetActive(channel)
+		require.Equal(t, second.digest, activeID)
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestChannelStaysReadyDuringASwitch(t *testing.T) {
+	for _, channel := range []string{record.DefaultChannel, "asr"} {
+		store := openTemporaryStore(t)
+		var releases []*Release
+		for _, f := range []*fixture{newFixture(content{"a": generateBytes(1, testPieceSize)}), newFixture(content{"a": generateBytes(2, testPieceSize)})} {
+			d := openDownload(t, store, f)
+			d.complete()
+			_, err := store.Activate(channel, d.Release)
+			require.NoError(t, err)
+			releases = append(releases, d.Release)
+		}
+		var switching sync.WaitGroup
+		var isDone atomic.Bool
+		switching.Go(func() {
+			defer isDone.Store(true)
+			for index := range 2000 {
+				assert.NoError(t, store.replaceSymlink(channel, releases[index%2].id, store.disk.rename))
+			}
+		})
+		var err error
+		for err == nil && !isDone.Load() {
+			err = store.CheckActiveComplete(channel)
+		}
+		switching.Wait()
+		require.NoError(t, err, channel)
 	}
 }

@@ -25,6 +25,8 @@ var errUnconfirmedSwitch = errors.New("the switch was delayed, and waits for ano
 // decisionConfirmation passes the confirmation of the activator's last decision to its running switch. It is safe for concurrent use.
 type decisionConfirmation struct {
 	decidedAt atomic.Pointer[time.Time] // nil unless that decision was confirmed
+	// refusedRenameCount is the number of consecutive calls of permitsRename that have returned false.
+	refusedRenameCount atomic.Int32
 }
 
 func (c *decisionConfirmation) recordDecision(isConfirmed bool, now time.Time) {
@@ -38,6 +40,21 @@ func (c *decisionConfirmation) recordDecision(isConfirmed bool, now time.Time) {
 func (c *decisionConfirmation) isRecent(now time.Time) bool {
 	decidedAt := c.decidedAt.Load()
 	return decidedAt != nil && now.Sub(*decidedAt) <= maxDecisionAge
+}
+
+// permitsRename reports whether a switch that was confirmed at startedAt may finish. Its preparation may take
+// maxDecisionAge, and answerDelayFactor times as long after each refusal, so that a disk that is always slow finishes one.
+func (c *decisionConfirmation) permitsRename(startedAt, now time.Time) bool {
+	maxDuration := maxDecisionAge
+	for range c.refusedRenameCount.Load() {
+		maxDuration *= answerDelayFactor
+	}
+	if now.Sub(startedAt) > maxDuration && !c.isRecent(now) {
+		c.refusedRenameCount.Add(1)
+		return false
+	}
+	c.refusedRenameCount.Store(0)
+	return true
 }
 
 // ledgerConfirmer is the part of trackerclient.Session that confirms the ledger on request.

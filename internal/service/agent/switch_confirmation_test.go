@@ -200,3 +200,16 @@ func TestDecisionConfirmsNoSwitchAfterALongDelay(t *testing.T) {
 	decision.recordDecision(false, now)
 	require.False(t, decision.isRecent(now))
 }
+
+func TestSlowPreparationOfASwitchNeedsAnotherConfirmation(t *testing.T) {
+	var decision decisionConfirmation
+	startedAt := time.Now()
+	lateAt := startedAt.Add(2 * maxDecisionAge)
+	decision.recordDecision(false, startedAt) // Each later decision waits for an answer of its own.
+	require.True(t, decision.permitsRename(startedAt, startedAt.Add(maxDecisionAge)))
+	require.False(t, decision.permitsRename(startedAt, lateAt))
+	require.True(t, decision.permitsRename(startedAt, lateAt), "a repeated switch on a slow disk has a higher bound")
+	require.False(t, decision.permitsRename(startedAt, lateAt), "the next switch has the first bound")
+	decision.recordDecision(true, startedAt.Add(time.Hour))
+	require.True(t, decision.permitsRename(startedAt, startedAt.Add(time.Hour)))
+}

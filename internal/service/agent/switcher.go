@@ -104,26 +104,43 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 	return inputs
 }
 
-func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
+// checkAttempt returns the release of machine.Attempt, or activation.ErrSuperseded. needsConfirmation is set if its switch needs a confirmed decision.
+func (s *switcher) checkAttempt(machine *activationstate.Machine) (release *storage.Release, needsConfirmation bool, err error) {
 	attempt := machine.Attempt
 	// The ledger is ahead of the plan.
 	planned, newest := s.plan.Load(), s.node.ledger.GetNewest().GetState().ResolveVariants(s.node.config.Self.Labels)
 	view := machine.Evaluate(s.readInputs(newest, planned.inputs.HeldDigests))
 	assigned, release := view.Assigned, planned.usable[attempt.Release.GetID()]
 	if release == nil || attempt.Purpose == activationstate.PurposeActivate && (assigned == nil || assigned.Position != attempt.Release.Position) {
-		return activation.ErrSuperseded
+		return nil, false, activation.ErrSuperseded
 	}
-	if attempt.Purpose == activationstate.PurposeActivate && !attempt.NeedsGrant && view.HasUngrantedSwitch() && !s.lastDecision.isRecent(time.Now()) {
+	return release, attempt.Purpose == activationstate.PurposeActivate && !attempt.NeedsGrant && view.HasUngrantedSwitch(), nil
+}
+
+func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
+	release, needsConfirmation, err := s.checkAttempt(machine)
+	if err != nil {
+		return err
+	}
+	startedAt := time.Now()
+	if needsConfirmation && !s.lastDecision.isRecent(startedAt) {
 		return errUnconfirmedSwitch
 	}
-	switch _, err := s.node.store.Activate(s.channel, release); {
+	checkRename := func() error {
+		_, needsConfirmation, err := s.checkAttempt(machine)
+		if err == nil && needsConfirmation && !s.lastDecision.permitsRename(startedAt, time.Now()) {
+			return errUnconfirmedSwitch
+		}
+		return err
+	}
+	switch _, err := s.node.store.ActivateIfPermitted(s.channel, release, checkRename); {
 	case errors.Is(err, storage.ErrNotSealed), errors.Is(err, storage.ErrClosed):
 		return activation.ErrSuperseded
 	case errors.Is(err, storage.ErrSymlinkNotSynced):
 		// The history is durable, so a restart after a power loss restores the symlink.
 		s.node.config.Logger.Warn("symlink not synced; retrying", "channel", s.channel, "error", err)
 	case err != nil:
-		return fmt.Errorf("switch to release %q: %w", attempt.Release.Name, err)
+		return fmt.Errorf("switch to release %q: %w", machine.Attempt.Release.Name, err)
 	}
 	return nil
 }
