@@ -13,6 +13,5 @@ An origin without that much space receives the upload without the consent, so it
 
 **Cost and limits.** One more read of the source in that case. No origin evicts for variants that would fit only if they were spread over several.
 The command counts pieces, not headers or blocks. So a release within their overhead of the limit can still fail after an eviction, and one that reuses pieces whose space the origin does not count as evictable can be refused although it would fit.
-The lease of a killed attempt counts with its whole size, even if its upload was incomplete.
 
 **Tests.** `TestVariantsThatCanNeverFitEvictNoRelease`, `TestVariantsThatFitOnlyWithoutTheirBaseEvictNoRelease`, `TestVariantsEvictIfTheirDistinctNewPiecesFit`, `TestVariantsOnABaseEvictIfTheirDistinctNewPiecesFit`.

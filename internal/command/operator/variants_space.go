@@ -56,8 +56,7 @@ func addEvictionObjection(err error, objection string) error {
 // checkVariantSpace returns the reason why the origin of client must not evict for the variants, or "". err is a failure of that origin.
 func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client, earlierVariants []*publisher) (objection string, err error) {
 	space, err := client.MeasureSpace(ctx, true)
-	availableBytes := space.AvailableBytes + p.sumEarlierAttemptBytes()
-	if err != nil || p.listing.GetSizeBytes()+sumContentBytes(p.baseRelease) <= availableBytes {
+	if err != nil || p.listing.GetSizeBytes()+sumContentBytes(p.baseRelease) <= space.AvailableBytes {
 		return "", err
 	}
 	if p.spaceCheck.manifests == nil {
@@ -65,18 +64,18 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 		if p.spaceCheck.manifests, err = p.hashVariants(ctx); err != nil {
 			return fmt.Sprintf("the size of the variants is unknown (%v)", err), context.Cause(ctx)
 		}
+		return p.checkVariantSpace(ctx, client, earlierVariants) // space may have changed during hashVariants.
 	}
 	recorded, err := fetchManifests(ctx, client, listRecordedManifests(p.start))
 	if err != nil {
 		return "", err
 	}
-	kept := p.omitEvictable(recorded) // availableBytes includes the space of the others.
+	kept := p.omitEvictable(recorded) // space includes the space of the others.
 	uploadedBytes, err := measureUploadedVariants(ctx, client, earlierVariants, kept)
 	if err != nil {
 		return "", err
 	}
-	availableBytes = max(availableBytes, space.AvailableBytes+uploadedBytes)
-	neededBytes := p.measurePeakVariantBytes(recorded, kept)
+	neededBytes, availableBytes := p.measurePeakVariantBytes(recorded, kept), space.AvailableBytes+uploadedBytes
 	if neededBytes <= availableBytes {
 		return "", nil
 	}
@@ -135,16 +134,6 @@ func listPinnedReleases(channel record.Channel) []*record.Release {
 		releases = append(releases, plan.Fallback)
 	}
 	return releases
-}
-
-// sumEarlierAttemptBytes returns the size of the leased uploads with the request's name. An origin may have their pieces, and count that space as used.
-func (p *publisher) sumEarlierAttemptBytes() (sizeBytes int64) {
-	for _, publication := range p.start.GetChannel(p.operator.channel).Publications {
-		if isNamed(publication.Upload, p.request.Name) {
-			sizeBytes += sumContentBytes(publication.Upload)
-		}
-	}
-	return sizeBytes
 }
 
 // sumContentBytes returns the size of all variants of release, which may be nil.

@@ -12,7 +12,6 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload"
-	"rackswarm/test/knownissue"
 )
 
 // fullBackend has no space, even after every eviction.
@@ -42,5 +41,5 @@ func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {
 	p.start.Channels = map[string]record.Channel{record.DefaultChannel: {Publications: []record.Publication{killed}}}
 	objection, err = p.checkVariantSpace(t.Context(), client, nil)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "a killed upload with the same name counts as space for variants, although the origin can free no more", objection == "")
+	require.NotEmpty(t, objection)
 }
