@@ -147,8 +147,9 @@ func TestVariantsThatReuseTheFallbackOfAPlanEvict(t *testing.T) {
 	fleet.MustRun(buildArgs("publish", 4, goodWeights, 2<<20, "--allow-eviction")...)
 }
 
-func TestVariantsThatFitOnlyWithoutTheBaseOfTheLastEvictNoRelease(t *testing.T) {
-	t.Parallel()
+// publishOnEvictableBase publishes two variants on the base v2, to an origin of 40 MiB that has three releases. The second adds engineSize bytes.
+func publishOnEvictableBase(t *testing.T, engineSize int) (*Fleet, Result) {
+	t.Helper()
 	fleet := StartFleet(t, 0)
 	restartOnSmallDisk(t, fleet.Origins[0], 40<<20)
 	fleet.WaitUntilRegistered()
@@ -159,6 +160,19 @@ func TestVariantsThatFitOnlyWithoutTheBaseOfTheLastEvictNoRelease(t *testing.T) 
 	for index, commonSize := range []int{10 << 20, 12 << 20, 10 << 20} {
 		publishVariants(byte(1+index), commonSize, 100).RequireSuccess(t)
 	}
-	publishVariants(4, 10<<20, 15<<20, "--base", "v2", "--allow-eviction").RequireFailure(t, 1, "--allow-eviction has no effect")
+	return fleet, publishVariants(4, 10<<20, engineSize, "--base", "v2", "--allow-eviction")
+}
+
+func TestLastVariantEvictsTheRestOfItsBase(t *testing.T) {
+	t.Parallel()
+	fleet, result := publishOnEvictableBase(t, 15<<20)
+	result.RequireSuccess(t)
+	waitForHolders(t, fleet, 1, "v3", "v4")
+}
+
+func TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease(t *testing.T) {
+	t.Parallel()
+	fleet, result := publishOnEvictableBase(t, 22<<20)
+	result.RequireFailure(t, 1, "--allow-eviction has no effect")
 	fleet.MustRun("rollback", "v1")
 }

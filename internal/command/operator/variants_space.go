@@ -96,7 +96,7 @@ func measureUploadedVariants(ctx context.Context, client *upload.Client, variant
 }
 
 // measurePeakVariantBytes returns the most space beside kept that the uploads need, each together with the earlier
-// ones, its own base and those of the later ones, which it pins. recorded are the manifests that the origin has.
+// ones and the bases of the later ones, which it pins. recorded are the manifests that the origin has.
 func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest) (peakBytes int64) {
 	recordedByDigest := map[manifest.Digest]*manifest.Manifest{}
 	for _, release := range recorded {
@@ -105,7 +105,7 @@ func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest)
 	for index, variant := range p.variants {
 		pinned := slices.Clone(p.spaceCheck.manifests[:index+1])
 		if variant.baseRelease != nil {
-			for _, digest := range append(variant.listLaterBaseDigests(), variant.baseRelease.ManifestDigest) {
+			for _, digest := range variant.listLaterBaseDigests() {
 				if base := recordedByDigest[digest]; base != nil {
 					pinned = append(pinned, base)
 				}

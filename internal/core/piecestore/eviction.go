@@ -34,6 +34,14 @@ type LastCopyError struct {
 // SetEvictionConsent lets the upload evict the retained releases that consent covers. It precedes Reserve.
 func (v *View) SetEvictionConsent(consent retention.EvictionConsent) { v.consent = consent }
 
+// SetRefusalDeferred makes the upload's lack of space a retention.ErrUndecided, for as long as the
+// policy pins a release that the upload may evict later. Reserve follows the call that ends this.
+func (v *View) SetRefusalDeferred(isDeferred bool) {
+	v.store.mutex.Lock()
+	defer v.store.mutex.Unlock()
+	v.defersRefusal = isDeferred
+}
+
 // MeasureUploadSpace returns what a new upload could use after the evictions that it is permitted.
 func (s *Store) MeasureUploadSpace(consent retention.EvictionConsent) (availableBytes int64) {
 	s.deletionMutex.Lock()
@@ -131,7 +139,7 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 	s.planMutex.Lock()
 	defer s.planMutex.Unlock()
 	s.mutex.Lock()
-	isEvicted, neededBytes := v.isEvicted, v.missingBytes+v.sumPrecedingBytesLocked()
+	isEvicted, defersRefusal, neededBytes := v.isEvicted, v.defersRefusal, v.missingBytes+v.sumPrecedingBytesLocked()
 	if !isEvicted {
 		v.reservedCount = len(v.entryIDs)
 	}
@@ -147,6 +155,9 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 			_ = s.Sync() // A failure withdraws pieces, which the plan then counts.
 		}
 		usage, deleted, err = v.planWithEvidence(neededBytes, extraBytes)
+	}
+	if defersRefusal && errors.Is(err, syscall.ENOSPC) {
+		err = retention.ErrUndecided
 	}
 	if err != nil && !errors.Is(err, retention.ErrUndecided) {
 		s.mutex.Lock()

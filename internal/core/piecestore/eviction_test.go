@@ -179,3 +179,28 @@ func TestManifestWithACorruptInodeBlocksNoDeletion(t *testing.T) {
 	require.NoError(t, store.Collect(t.Context()))
 	require.Nil(t, store.FindRelease(expired.getDigest()))
 }
+
+func TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided(t *testing.T) {
+	for _, pieceCount := range []byte{42, 60} {
+		o, next := newFullOrigin(t), newSizedRelease(100, pieceCount)
+		view := o.openUpload(next, 0)
+		o.SetPolicy(retention.Policy{Entries: append(slices.Clone(o.entries), retention.Entry{ID: o.newer.getDigest(), Class: retention.ClassPinned})})
+		view.SetRefusalDeferred(true)
+		view.LearnHashes(41)
+		require.NoError(t, view.Reserve())
+		require.ErrorIs(t, next.writePieces(view, 41), retention.ErrUndecided)
+		o.requireComplete(o.active, o.newer, o.oldest)
+
+		view.LearnHashes(len(next.Pieces))
+		o.SetPolicy(retention.Policy{Entries: o.entries})
+		view.SetRefusalDeferred(false)
+		if pieceCount == 60 {
+			require.ErrorIs(t, view.Reserve(), syscall.ENOSPC)
+			o.requireComplete(o.active, o.newer, o.oldest)
+			continue
+		}
+		require.NoError(t, view.Reserve())
+		require.NoError(t, next.writePieces(view, len(next.Pieces)))
+		o.requireComplete(o.active)
+	}
+}

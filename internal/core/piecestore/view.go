@@ -57,6 +57,7 @@ type View struct {
 	reservedCount int           // the leading pieces whose space is reserved
 	unusableBytes int64         // that statfs showed as available when a write was refused
 	isUpload      bool
+	defersRefusal bool // see SetRefusalDeferred
 	isEvicted     bool // an upload has lost pieces, which its publisher does not send again
 }
 

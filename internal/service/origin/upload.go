@@ -108,8 +108,8 @@ func (u *draftUpload) explainShortage(err error) error {
 	}
 	var names []string
 	for _, retained := range slices.Backward(u.origin.plan.Load().ListRetained()) {
-		if slices.Contains(shortage.ManifestDigests, retained.ManifestDigest) {
-			names = append(names, retained.Channel+"/"+retained.Name)
+		if name := retained.Channel + "/" + retained.Name; slices.Contains(shortage.ManifestDigests, retained.ManifestDigest) && !slices.Contains(names, name) {
+			names = append(names, name)
 		}
 	}
 	remedy := "repeat the command with --allow-eviction, which deletes the oldest of them even if the publication then fails"
@@ -130,6 +130,9 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 	opened.rehash = o.newUploadRehash(opened.view, request)
 	opened.completed.Store(&completedManifest{})
 	o.engine.updatePolicy(func() {
+		// The end of the pin by listPolicyEntries may make room, unless the record pins the base too.
+		opened.view.SetRefusalDeferred(request.Consent.IsGranted && request.BaseDigest != manifest.Digest{} &&
+			o.engine.policy.GetManifestPriority(request.BaseDigest).Class != retention.ClassPinned)
 		o.engine.uploads = slices.Insert(o.engine.uploads, 0, opened)
 		slices.SortStableFunc(o.engine.uploads, func(a, b *draftUpload) int { return b.Publication.Compare(a.Publication) })
 	})
@@ -175,6 +178,7 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 		completed := &completedManifest{digest: release.ComputeDigest(), release: release}
 		u.origin.engine.MarkUnfinished(completed.digest)
 		u.origin.engine.updatePolicy(func() { u.completed.Store(completed) })
+		u.view.SetRefusalDeferred(false)
 	}
 	return missing, u.requestSpace(u.view.Reserve)
 }
