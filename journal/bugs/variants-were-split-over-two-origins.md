@@ -2,14 +2,15 @@
 
 **Found by.** A model, as an independent tester, with real processes.
 
-**How it showed.** A small origin refused the first variant, and a larger one evicted for it. The second variant went to the small origin. `publish` succeeded, but the larger origin stayed at `disk is full`, and no origin had both.
+**How it showed.** A small origin refused one variant and took the other, and a larger one evicted for the first. `publish` succeeded, but the larger origin stayed at `disk is full`, and no origin had both.
 
-**Cause.** Each variant started at the first origin again. An origin evicts with the consent only for an upload, and received the other variant as a committed release.
+**Cause.** Each variant went to the first origin with room for it alone. An origin evicts with the consent only for an upload, and received the other variant as a committed release.
 
-**Fix.** With `--allow-eviction`, a variant starts at the origin that has taken the previous one.
+**Fix.** With `--allow-eviction`, the first variant starts at the first origin that has room for all of them after evictions, and each other at the origin that has taken the previous one.
 
-**Open.** If the small origin takes the first variant and refuses the second, the larger one still does not evict for the first. The command would have to upload the earlier variants again, which was not attempted.
+**Rejected.** By reasoning: uploading the earlier variants again to the origin of the last. That origin may have evicted their bases by then.
 
-**Cost.** That origin may evict for a variant that would have fitted on another.
+**Cost and limits.** With several origins, one more connection and measurement for each that is asked; an unreachable one adds up to 5 s. The selected origin may evict for a variant that would have fitted on another.
+The selection reserves nothing, so the variants are still split if other writes take that space during the upload. The other origin then needs free space, or a lower `--retain-releases`, as for any release that was uploaded elsewhere.
 
-**Tests.** `TestLaterVariantFollowsTheFirstToTheOriginWithRoom`, and the expected failure `TestEarlierVariantFollowsTheLastToTheOriginWithRoom`.
+**Tests.** `TestLaterVariantFollowsTheFirstToTheOriginWithRoom`, `TestEarlierVariantFollowsTheLastToTheOriginWithRoom`.

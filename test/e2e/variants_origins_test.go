@@ -1,12 +1,6 @@
 package e2e
 
-import (
-	"slices"
-	"strings"
-	"testing"
-
-	"rackswarm/test/knownissue"
-)
+import "testing"
 
 // publishVariantsToTwoOrigins publishes two variants with --allow-eviction. The first origin has room for 10 MiB but not
 // for 14 MiB, and the second for both after evictions.
@@ -32,12 +26,5 @@ func TestLaterVariantFollowsTheFirstToTheOriginWithRoom(t *testing.T) {
 
 func TestEarlierVariantFollowsTheLastToTheOriginWithRoom(t *testing.T) {
 	t.Parallel()
-	fleet, isStored := publishVariantsToTwoOrigins(t, 10<<20, 14<<20), false
-	WaitUntil(t, "an origin holds both variants, or the second one reports a full disk", func() bool {
-		isStored = slices.Contains(listHeldReleases(t, fleet, 1), "v8")
-		return isStored || slices.ContainsFunc(strings.Split(fleet.Run("status").Stdout, "\n"), func(line string) bool {
-			return strings.Contains(line, "origin-2") && strings.Contains(line, "disk is full")
-		})
-	})
-	knownissue.ExpectFailure(t, "the origin that has evicted for the last variant does not evict for an earlier one", !isStored)
+	waitForHolders(t, publishVariantsToTwoOrigins(t, 10<<20, 14<<20), 1, "v8")
 }

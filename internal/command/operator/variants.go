@@ -55,6 +55,7 @@ func (p *publisher) runParts(ctx context.Context, run func(context.Context, *pub
 	if err := p.checkCommonFiles(ctx); err != nil {
 		return err
 	}
+	p.variants[0].connector.preferredAddress = p.findOriginForVariants(ctx)
 	for index, variant := range p.variants {
 		if index > 0 && p.request.AllowsEviction { // An origin evicts with that consent only for the variants that are uploaded to it.
 			variant.connector.preferredAddress = p.variants[index-1].connector.address

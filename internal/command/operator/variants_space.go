@@ -25,6 +25,39 @@ type variantSpaceCheck struct {
 	consentedAddresses []string
 }
 
+// findOriginForVariants returns the address of the first origin that has room for all variants after evictions,
+// or "" if there is none or no choice. The first variant alone could fit on an origin that refuses a later one.
+func (p *publisher) findOriginForVariants(ctx context.Context) (address string) {
+	origins := p.connector.listUsableOrigins()
+	if !p.request.AllowsEviction || p.reservation == nil || len(origins) < 2 {
+		return ""
+	}
+	for _, origin := range origins {
+		objection, err := p.checkVariantSpaceAt(ctx, origin.Address)
+		switch {
+		case err != nil: // The upload reports the failure of an origin.
+		case objection == "":
+			return origin.Address
+		case p.spaceCheck.manifests == nil: // hashVariants has failed, and would for any other origin.
+			return ""
+		}
+	}
+	return ""
+}
+
+// checkVariantSpaceAt is checkVariantSpace before the first upload, on a connection of its own.
+func (p *publisher) checkVariantSpaceAt(ctx context.Context, address string) (objection string, err error) {
+	client, err := p.operator.dialOrigin(ctx, address)
+	if err != nil {
+		return "", err
+	}
+	defer client.Close()
+	if err := client.AddRecord(ctx, p.latest); err != nil {
+		return "", err
+	}
+	return p.checkVariantSpace(ctx, client, nil)
+}
+
 // setEvictionConsent precedes each upload to client. It returns the reason why that lacks a consent which the request has, or "".
 func (p *publisher) setEvictionConsent(ctx context.Context, client *upload.Client) (objection string, err error) {
 	if p.parent == nil || !p.request.AllowsEviction {
