@@ -8,6 +8,7 @@
 | The same after a killed publication had lapsed | The objection from before the lapse was cached. | Only a consent is cached. | `TestVariantsEvictOnceAKilledPublicationHasLapsed` |
 | The same for variants that reuse a plan's fallback | The fallback and earlier canaries counted as evictable. | They count as pinned, as on the origin. | `TestVariantsThatReuseTheFallbackOfAPlanEvict` |
 | The first variant evicted last copies, and the second was refused | Each upload pins the bases of the later variants. | Each variant must fit with the earlier ones and those bases. | `TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease` |
+| The same with a `--base` older than the eight recent releases | The check fetched only the manifests that the record lists. | It fetches those of the base too. | `TestLaterBasesCountBeyondTheRecentReleases` |
 | The same if only the last variant needed the space of its own base | The origin pins that base until every hash has arrived, and refused a write that came earlier. | If the upload may evict its base, the origin holds that write back and asks for the hashes. | `TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided`, `TestLastVariantEvictsTheRestOfItsBase`, `TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease` |
 
 **Rejected.** The first fix of the last row counted each variant's own base as needed. That refused variants which fit, and left the same race in a `publish --base` without variants.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
 )
 
 func TestUploadOfAVariantEvictsNoOtherVariantOfItsBase(t *testing.T) {
@@ -79,8 +81,21 @@ func TestVariantsThatFitOnlyWithoutTheirBaseEvictNoRelease(t *testing.T) {
 
 func TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease(t *testing.T) {
 	t.Parallel()
+	requireRefusalBesideLaterBases(t, 10<<20, 0)
+}
+
+func TestLaterBasesCountBeyondTheRecentReleases(t *testing.T) {
+	t.Parallel()
+	requireRefusalBesideLaterBases(t, 8<<20, record.MaxRecentCount, "--retain-releases", "16")
+}
+
+// requireRefusalBesideLaterBases publishes variants of 14 MiB that fit only without their base, which smallReleaseCount tiny releases and three others follow.
+func requireRefusalBesideLaterBases(t *testing.T, firstVariantSize, smallReleaseCount int, originArgs ...string) {
+	t.Helper()
 	fleet := StartFleet(t, 0)
-	restartOnSmallDisk(t, fleet.Origins[0], 26<<20)
+	origin := fleet.Origins[0]
+	origin.Args = append(origin.Args, originArgs...)
+	restartOnSmallDisk(t, origin, 26<<20)
 	fleet.WaitUntilRegistered()
 	publishVariants := func(seed byte, commonSize, engineSize int, args ...string) Result {
 		source := WriteFiles(t, map[string][]byte{
@@ -88,10 +103,14 @@ func TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease(t *testing.T) {
 		})
 		return fleet.Run(append([]string{"publish", source, "--name", fmt.Sprint("v", seed), "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--variant", "gpu=c:c"}, args...)...)
 	}
-	for index, commonSize := range []int{10 << 20, 4 << 20, 4 << 20, 4 << 20} {
-		publishVariants(byte(1+index), commonSize, 100).RequireSuccess(t)
+	publishVariants(1, 10<<20, 100).RequireSuccess(t)
+	for index := range smallReleaseCount {
+		publishVariants(byte(100+index), 100, 100).RequireSuccess(t)
 	}
-	publishVariants(5, 10<<20, 4<<20, "--base", "v1", "--allow-eviction").RequireFailure(t, 1, "disk is full")
+	for index := range byte(3) {
+		publishVariants(2+index, 4<<20, 100).RequireSuccess(t)
+	}
+	publishVariants(5, firstVariantSize, 14<<20-firstVariantSize, "--base", "v1", "--allow-eviction").RequireFailure(t, 1, "disk is full")
 	fleet.MustRun("rollback", "v2")
 }
 

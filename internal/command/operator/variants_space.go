@@ -99,7 +99,7 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 		}
 		return p.checkVariantSpace(ctx, client, earlierVariants) // space may have changed during hashVariants.
 	}
-	recorded, err := fetchManifests(ctx, client, listRecordedManifests(p.start))
+	recorded, err := fetchManifests(ctx, client, listRecordedManifests(p.start, p.baseRelease))
 	if err != nil {
 		return "", err
 	}
@@ -213,9 +213,8 @@ func (p *publisher) hashSource(ctx context.Context) (err error) {
 	return err
 }
 
-// listRecordedManifests returns the distinct manifest digests of the active, staged and recent releases of each channel.
-func listRecordedManifests(state record.State) (digests []manifest.Digest) {
-	var releases []*record.Release
+// listRecordedManifests returns the distinct manifest digests of releases, and of the active, staged and recent releases of each channel.
+func listRecordedManifests(state record.State, releases ...*record.Release) (digests []manifest.Digest) {
 	for _, name := range state.ListChannelNames() {
 		channel := state.GetChannel(name)
 		releases = append(releases, channel.Active, channel.Staged)

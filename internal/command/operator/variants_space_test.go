@@ -17,6 +17,7 @@ import (
 // fullBackend has no space, even after every eviction.
 type fullBackend struct{ readyBackend }
 
+func (fullBackend) LoadManifest(manifest.Digest) []byte                 { return nil }
 func (fullBackend) GetSpace() upload.Space                              { return upload.Space{} }
 func (fullBackend) MeasureSpace(retention.EvictionConsent) upload.Space { return upload.Space{} }
 
