@@ -10,6 +10,9 @@
 
 **Regression.** A second tester found that a full origin then never stored a staged release beside an origin with the same `--retain-releases`. While a release is staged, another origin's copy that does not last now confirms the eviction of one that does not last either.
 
+**Second regression.** A third tester found that the confirming origin then kept that release for 3 minutes beyond `--retain-releases`, and refused the next upload. The confirmation took a lease.
+An origin now asks another origin as a server does: for a reread without a lease. The marks on both copies already order the evictions.
+
 **Cost.** The full origin keeps that release and reports `disk is full`, unless another node keeps it.
 
-**Tests.** `TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast`, `TestOriginEvictsForAStagedReleaseWhatItsActivationExpiresOnBothOrigins`.
+**Tests.** `TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast`, `TestOriginEvictsForAStagedReleaseWhatItsActivationExpiresOnBothOrigins`, `TestOriginExpiresACopyThatHasConfirmedTheEvictionOfAnother`.

@@ -108,14 +108,18 @@ func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.
 	return endEviction
 }
 
-// confirmPeerCopy is replica.Set.ConfirmCopy for the first of holdings for which isKept holds.
+// confirmPeerCopy is replica.Set.ConfirmCopy or ConfirmOriginCopy for the first of holdings for which isKept holds.
 func (o *Origin) confirmPeerCopy(ctx context.Context, holdings []peerHolding, isKept func(peerHolding) bool) (endEviction func()) {
 	var askedAddresses []string
 	for _, holding := range holdings {
 		if !holding.IsComplete || !isKept(holding) || slices.Contains(askedAddresses, holding.peer.Address) {
 			continue
 		}
-		endEviction = o.replicas.ConfirmCopy(ctx, holding.peer.Address, &holding.Holding, func(latest replica.Holding) bool { return isKept(peerHolding{latest, holding.peer}) })
+		confirmCopy := o.replicas.ConfirmCopy
+		if holding.peer.IsOrigin {
+			confirmCopy = o.replicas.ConfirmOriginCopy
+		}
+		endEviction = confirmCopy(ctx, holding.peer.Address, &holding.Holding, func(latest replica.Holding) bool { return isKept(peerHolding{latest, holding.peer}) })
 		if askedAddresses = append(askedAddresses, holding.peer.Address); endEviction != nil || len(askedAddresses) == replica.MaxVerifierCount {
 			break
 		}

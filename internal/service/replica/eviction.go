@@ -144,7 +144,7 @@ func (t *evictionTable) runReread(ctx context.Context, address string, release *
 	return err
 }
 
-// ConfirmCopy has the node at address reread release, and returns nil unless that copy is intact and isKept holds for it.
+// ConfirmCopy has the server at address reread release, and returns nil unless that copy is intact and isKept holds for it.
 // The caller may then delete the local copy, and calls endEviction once it has, or will not.
 func (s *Set) ConfirmCopy(ctx context.Context, address string, release *Holding, isKept func(Holding) bool) (endEviction func()) {
 	err := s.evictions.runReread(ctx, address, release, func(ctx context.Context) error {
@@ -156,9 +156,9 @@ func (s *Set) ConfirmCopy(ctx context.Context, address string, release *Holding,
 	return s.markAndConfirm(ctx, address, release, isKept)
 }
 
-// confirmOriginCopy is ConfirmCopy without a lease, which would keep release beyond the origin's --retain-releases.
+// ConfirmOriginCopy is ConfirmCopy without a lease, which would keep release beyond the origin's --retain-releases.
 // An origin skips the pieces that it has read since the request, so concurrent requests share their reads.
-func (s *Set) confirmOriginCopy(ctx context.Context, address string, release *Holding) (endEviction func()) {
+func (s *Set) ConfirmOriginCopy(ctx context.Context, address string, release *Holding, isKept func(Holding) bool) (endEviction func()) {
 	var isIntact bool
 	sendRequest := func(ctx context.Context) (err error) {
 		isIntact, err = RequestReread(ctx, s.config.Dialer, address, "", Reread{ManifestDigest: release.ManifestDigest})
@@ -170,7 +170,7 @@ func (s *Set) confirmOriginCopy(ctx context.Context, address string, release *Ho
 	if err != nil || !isIntact {
 		return nil
 	}
-	return s.markAndConfirm(ctx, address, release, func(Holding) bool { return true })
+	return s.markAndConfirm(ctx, address, release, isKept)
 }
 
 // ConfirmEviction implements storage.EvictionCheck.
@@ -187,9 +187,10 @@ func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEvict
 	if !origins.needsLastCopy(retained) {
 		return func() {}, nil
 	}
+	isAnyKept := func(Holding) bool { return true }
 	timelyAddresses, slowAddresses := s.evictions.splitByTimeouts(origins.holderAddresses)
 	for _, address := range timelyAddresses {
-		if endEviction = s.confirmOriginCopy(ctx, address, release); endEviction != nil {
+		if endEviction = s.ConfirmOriginCopy(ctx, address, release, isAnyKept); endEviction != nil {
 			return endEviction, nil
 		}
 	}
@@ -200,7 +201,7 @@ func (s *Set) ConfirmEviction(ctx context.Context, id manifest.Digest) (endEvict
 		return endEviction, nil
 	}
 	for _, address := range slowAddresses {
-		if endEviction = s.confirmOriginCopy(ctx, address, release); endEviction != nil {
+		if endEviction = s.ConfirmOriginCopy(ctx, address, release, isAnyKept); endEviction != nil {
 			return endEviction, nil
 		}
 	}
