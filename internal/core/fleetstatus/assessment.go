@@ -121,8 +121,12 @@ func (r *Rollout) countResults() (counts resultCounts) {
 			counts.succeeded++
 		case server.Phase == PhaseSilent:
 			counts.unreachable++
-		case server.HasFailed, r.controlled.translateFailedPosition(server.local) == r.Release.Position, server.IsSwitched && server.IsUnhealthy():
+		case server.HasFailed, r.controlled.translateFailedPosition(server.local) == r.Release.Position:
 			counts.failed++
+		case server.IsSwitched && server.IsUnhealthy():
+			if !server.IsCordoned || r.controlled.state.GetEntry(server.Name).Cause != "" { // Otherwise maintenance may have stopped the service.
+				counts.failed++
+			}
 		case server.Phase == PhaseActive, server.hasLoadedRelease(), r.runsEarlierPosition(server):
 			counts.succeeded++
 		case server.IsCordoned, server.Source.IsReachable && server.ActiveRelease == "" && server.Phase == PhaseDownloading:

@@ -56,8 +56,12 @@ func (s *Snapshot) findRollbackTarget(table *outcomeTable, channelName, name str
 		switch outcome := table.getOutcome(release); {
 		case isRejected[release.Name]:
 		case table.isGood[release.Position]:
-			if canRollBack(s.State.GetChannel(channelName), release.Name, s.countHolders(channelName, release)) {
+			channel, holderCount := s.State.GetChannel(channelName), s.countHolders(channelName, release)
+			if canRollBack(channel, release.Name, holderCount) {
 				return release, ""
+			}
+			if holderCount > 0 && release.Name == getReleaseName(channel.Staged) {
+				return nil, fmt.Sprintf("the earlier release %q is staged, so only activate switches to it", release.Name)
 			}
 		case outcome == OutcomeUnknown && !table.isUnprovable[release.Position], table.isUnconfirmed[release.Position]:
 			return nil, fmt.Sprintf("the outcome of the earlier release %q is unknown", release.Name)

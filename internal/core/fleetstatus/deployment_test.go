@@ -204,3 +204,30 @@ func TestSucceededReleaseHasARollbackTargetOnlyWhileMostServersAreUnhealthy(t *t
 		require.Equal(t, expected, snapshot.DescribeDeployment(nil, record.DefaultChannel, "v2", newFinder(fleetstatus.OutcomeUnknown)).RollbackTarget, states)
 	}
 }
+
+func TestPreviousReleaseIsNotSkippedWhileItIsStaged(t *testing.T) {
+	for staged, expectedError := range map[*record.Release]string{nil: "", fixture.NewRelease("v2", 9): `the earlier release "v2" is staged`} {
+		snapshot := newFleetSnapshot(record.Channel{Active: v3, Staged: staged, PastRollouts: []record.PastRollout{
+			{Release: *v2, Outcome: "succeeded", IsGood: true}, {Release: *v1, Outcome: "succeeded", IsGood: true},
+		}}, "")
+		target, err := snapshot.FindPreviousRelease(nil, record.DefaultChannel, newFinder(fleetstatus.OutcomeSucceeded))
+		if expectedError == "" {
+			require.NoError(t, err)
+			require.Equal(t, "v2", target.Name)
+		} else {
+			require.ErrorContains(t, err, expectedError)
+		}
+	}
+}
+
+func TestServicesThatAreStoppedUnderACordonDiscreditNoRelease(t *testing.T) {
+	for cause, isGood := range map[string]bool{"": true, "the health check fails": false} {
+		snapshot := newFleetSnapshot(record.Channel{Active: v2}, "uus")
+		state := fixture.EditRollout(snapshot, v2)
+		state.Result, snapshot.State.CordonedNames = rollout.ResultSucceeded, []string{"server-0", "server-1"}
+		for _, name := range snapshot.State.CordonedNames {
+			state.Entries[name] = rollout.Entry{Phase: rollout.PhaseConfirmed, Cause: cause}
+		}
+		require.Equal(t, isGood, snapshot.DescribeRollout(record.DefaultChannel, v2).DescribeReplacement(v3).IsGood, cause)
+	}
+}
