@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
@@ -112,4 +113,92 @@ func TestCordonedFailureOffsetsNoOtherFailure(t *testing.T) {
 	w.runFor(5 * time.Second)
 	w.servers[1].servedName = ""
 	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+}
+
+func TestReturnUnderACordonEndsOnlyASilenceWithoutACrash(t *testing.T) {
+	for name, test := range map[string]struct {
+		defectKind    defectKind
+		stop, restart func(*server)
+		hasFailed     bool
+	}{
+		"crash":             {defectNone, (*server).killProcess, (*server).startProcess, true},
+		"crash in the hook": {defectKillsHost, func(*server) {}, (*server).startProcess, true},
+		"empty disk":        {defectNone, (*server).killProcess, (*server).restartWithEmptyDisk, true},
+		"partition":         {defectNone, func(canary *server) { canary.side = 1 }, func(canary *server) { canary.side = 0 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, nil, 1, 2)
+			canary := w.servers[0]
+			w.defects["v2"] = defect{kind: test.defectKind}
+			w.requireCommit(record.ActionDeploy, w.deployRelease("v2", record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: time.Minute}))
+			w.waitUntil("the activation", func() bool { return w.findRollout("v2").IsBaking || canary.isDown })
+			clear(w.defects)
+			test.stop(canary)
+			w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+			w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+			test.restart(canary)
+			w.runFor(20 * time.Second)
+			w.requireCommit(record.ActionUncordon, w.cordonServers())
+			w.runFor(5 * time.Minute)
+			if require.Equal(t, test.hasFailed, w.findRollout("v2").IsHalted()); test.hasFailed {
+				require.Equal(t, "v1", w.servers[1].servedName)
+				w.requireCommit(record.ActionRetryHook, retryHooks)
+			}
+			w.requireSuccess("v2")
+		})
+	}
+}
+
+func TestCrashJustAfterACordonFailsNoPlan(t *testing.T) {
+	w := newWorld(t, 1, nil, 2, 1)
+	w.deployUntilBaking(newRackPlan())
+	w.servers[0].side = 1 // It does not receive the cordon.
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.servers[0].killProcess()
+	w.runFor(2 * rollout.SilenceTimeout)
+	w.servers[0].side = 0
+	w.servers[0].startProcess()
+	w.runFor(5 * time.Second)
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestOnlyHealthChecksAfterUncordonFailAPlan(t *testing.T) {
+	for servedName, expected := range map[string]rollout.Result{"v2": rollout.ResultSucceeded, "": rollout.ResultRolledBack} {
+		w, plan := newWorld(t, 1, func(config *activationstate.Config) { config.HealthFailureThreshold = 3 }, 2, 1), newRackPlan()
+		plan.BakeDuration = time.Minute
+		w.deployUntilBaking(plan)
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		w.runFor(time.Second)
+		w.servers[0].servedName = ""
+		w.waitUntil("the failed checks", func() bool { return w.servers[0].report.Health == rollout.HealthUnhealthy })
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		w.runFor(time.Second) // One more check may fail.
+		w.servers[0].servedName = servedName
+		require.Equal(t, expected, w.waitForResult("v2"), "the service serves %q", servedName)
+	}
+}
+
+func TestRetryDirectlyAfterUncordonRepeatsTheHookOfAnUnhealthyServer(t *testing.T) {
+	w := newWorld(t, 1, func(config *activationstate.Config) { config.HealthFailureThreshold = 10 }, 2)
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.servers[0].servedName = ""
+	w.waitUntil("the failed checks", func() bool { return w.servers[0].report.Health == rollout.HealthUnhealthy })
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	w.runFor(time.Second)
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.requireSuccess("v1")
+}
+
+func TestUncordonOfAServerThatWasStoppedAfterItsServiceFailsNoPlan(t *testing.T) {
+	w := newWorld(t, 1, nil, 3, 1)
+	w.deployUntilBaking(newRackPlan())
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.runFor(time.Second)
+	w.servers[0].servedName = ""
+	w.waitUntil("the failed check", func() bool { return w.servers[0].report.Health == rollout.HealthUnhealthy })
+	w.servers[0].stopProcess()
+	w.runFor(time.Second)
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
 }

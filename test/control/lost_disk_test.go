@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -248,5 +249,54 @@ func TestCrashInAHookRevertsAfterTheTrackersAreEmptied(t *testing.T) {
 		require.Equal(t, "v1", crashing.servedName)
 		require.Equal(t, []string{"r0-0"}, w.listAttemptedNames("v2"))
 		require.True(t, w.findRollout("v2").IsHalted())
+	}
+}
+
+func TestReturnWithACopyOfTheDiskEndsOnlyACleanExit(t *testing.T) {
+	for name, test := range map[string]struct {
+		stop      func(*server)
+		hasFailed bool
+	}{"crash": {(*server).killProcess, true}, "clean exit": {(*server).stopProcess, false}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, nil, 1, 2)
+			canary := w.servers[0]
+			w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: time.Minute})
+			backup := canary.disk
+			test.stop(canary)
+			w.runFor(2 * rollout.LossTimeout)
+			canary.disk, canary.isRestored = backup, true
+			canary.startProcess()
+			w.runFor(5 * time.Minute)
+			if require.Equal(t, test.hasFailed, w.findRollout("v2").IsHalted()); test.hasFailed {
+				require.Equal(t, "v1", w.servers[1].servedName)
+				w.requireCommit(record.ActionRetryHook, retryHooks)
+			}
+			w.requireSuccess("v2")
+		})
+	}
+}
+
+func TestMaintenanceDirectlyAfterASuccessIsNoFailure(t *testing.T) {
+	for _, isCordoned := range []bool{false, true} {
+		t.Run(fmt.Sprint("cordon: ", isCordoned), func(t *testing.T) {
+			w := newWorld(t, 1, nil, 1, 2)
+			restored := w.servers[0]
+			backup := restored.disk
+			w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: 5 * time.Second})
+			if !isCordoned {
+				backup = restored.disk
+			}
+			if w.requireSuccess("v2"); isCordoned {
+				w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+			}
+			restored.killProcess()
+			w.runFor(2 * rollout.SilenceTimeout)
+			restored.disk, restored.isRestored = backup, true
+			restored.startProcess()
+			w.runFor(10 * time.Second)
+			w.requireCommit(record.ActionUncordon, w.cordonServers())
+			w.runFor(quiescenceTime)
+			require.Empty(t, w.listFailedNames("v2"))
+		})
 	}
 }

@@ -44,6 +44,8 @@ type Machine struct {
 	// isLatestLoad is set once the service is known to have loaded no release after Current. State
 	// does not prove that, since the restore of a block snapshot is not detected.
 	isLatestLoad bool
+	// mayHaveLostFault is as in rollout.Report.
+	mayHaveLostFault bool
 	// isChannelRemoved is set while the confirmed record lacks the channel.
 	isChannelRemoved bool
 	// survivedPositions are those of the last activations whose hooks have succeeded since the last crash, newest first.
@@ -52,6 +54,8 @@ type Machine struct {
 	health           rollout.Health
 	healthCause      string
 	failedCheckCount int
+	// isHealthOutdated is set from the end of a cordon with failed checks until the later checks have a result.
+	isHealthOutdated bool
 }
 
 // Start returns the Machine of a new process. linkedID identifies the target of the symlink, and is
@@ -68,6 +72,7 @@ func Start(config Config, stored State, linkedID manifest.Digest, isRestored boo
 		m.LastGood = Release{ManifestDigest: cmp.Or(m.LastGood.GetID(), linkedID)} // The service may run it.
 	case isRestored && !m.IsRestored: // A false sign of a restore at every start must not hide a crash loop.
 		m.markRestored()
+		m.mayHaveLostFault = m.IsObserved && !m.HasExitedCleanly && !m.IsCordoned
 	case m.HasExitedCleanly, m.HasUnconfirmedCrash:
 	case wasHookRunning && m.Current != m.LastGood && !m.IsRestored && !m.IsBelowFailure():
 		m.HasUnconfirmedCrash = true
@@ -205,7 +210,7 @@ func (m *Machine) markSucceeded() {
 	if m.AbandonedPosition = getMaxPosition(m.AbandonedPosition, m.LastGood.Position); m.Current.Position.Compare(m.AbandonedPosition) >= 0 {
 		m.AbandonedPosition = record.Position{}
 	}
-	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore = m.Current, Release{}, false, false
+	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore, m.mayHaveLostFault = m.Current, Release{}, false, false, false
 	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
 }
 
@@ -259,8 +264,8 @@ func (m *Machine) ApplyHealthCheck(failureCause string) {
 		m.resetHealth(rollout.HealthHealthy)
 	case m.failedCheckCount+1 < m.config.HealthFailureThreshold:
 		m.failedCheckCount++
-	case m.health != rollout.HealthUnhealthy:
-		m.health, m.healthCause = rollout.HealthUnhealthy, "health check failed: "+failureCause
+	case m.health != rollout.HealthUnhealthy || m.isHealthOutdated:
+		m.health, m.healthCause, m.isHealthOutdated = rollout.HealthUnhealthy, "health check failed: "+failureCause, false
 		if m.hasLabelsOf(m.Current) { // Files for other hardware are expected to fail.
 			m.recordFault(m.healthCause)
 		}
@@ -268,14 +273,14 @@ func (m *Machine) ApplyHealthCheck(failureCause string) {
 }
 
 func (m *Machine) resetHealth(health rollout.Health) {
-	m.health, m.healthCause, m.failedCheckCount = health, "", 0
+	m.health, m.healthCause, m.failedCheckCount, m.isHealthOutdated = health, "", 0, false
 }
 
 func (m *Machine) getHealth() rollout.Health {
 	switch {
 	case !m.config.HasHealthCheck:
 		return rollout.HealthNone
-	case m.health == rollout.HealthHealthy && !m.isLoaded():
+	case m.isHealthOutdated, m.health == rollout.HealthHealthy && !m.isLoaded():
 		return rollout.HealthUnknown
 	case m.health == rollout.HealthHealthy && m.failedCheckCount > 0:
 		return rollout.HealthFailing

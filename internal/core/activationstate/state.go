@@ -132,6 +132,8 @@ type State struct {
 	Failure Failure `json:"failure,omitzero"`
 	// Fault is the first crash or failed health check while IsObserved was set.
 	Fault Failure `json:"fault,omitzero"`
+	// IsCordoned is set if the last record that the server has applied has its cordon.
+	IsCordoned bool `json:"is_cordoned,omitzero"`
 	// CommandPosition is that of the last retry-hook or clear-halt that the server has applied.
 	CommandPosition record.Position `json:"command_position,omitzero"`
 
@@ -190,9 +192,9 @@ func (s *State) newFailure(release Release, cause string) Failure {
 	return Failure{ReleaseName: release.Name, ReleasePosition: release.Position, RecordPosition: getMaxPosition(release.Position, s.CommandPosition), Cause: cause}
 }
 
-// recordFault keeps an earlier Fault.
+// recordFault keeps an earlier Fault. Maintenance under a cordon says nothing about the release.
 func (s *State) recordFault(cause string) {
-	if s.IsObserved {
+	if s.IsObserved && !s.IsCordoned {
 		s.Fault = cmp.Or(s.Fault, s.newFailure(s.Current, cause))
 	}
 }

@@ -120,10 +120,10 @@ func (v *View) FindFallback() *record.Release {
 	return nil
 }
 
-// applyCommands applies the record's clear-halt and retry-hook. A retry waits for the end of Attempt.
+// applyCommands applies the record's cordon, clear-halt and retry-hook. A retry waits for the end of Attempt.
 func (v *View) applyCommands() {
 	retryPosition := v.Channel.FindHookRetry(v.config.Self)
-	if v.inputs.Fleet.IsCordoned(v.config.Self.Name) {
+	if v.applyCordon(); v.IsCordoned {
 		retryPosition = v.Channel.FindNamedHookRetry(v.config.Self.Name)
 	}
 	v.dropForeignCommands()
@@ -139,11 +139,20 @@ func (v *View) applyCommands() {
 		v.Fault = Failure{}
 		v.RequestReload()
 	}
-	// Maintenance under a cordon says nothing about the release. The controller keeps any earlier fault.
-	if v.Channel.HaltClearedPosition.Compare(v.Fault.RecordPosition) > 0 || v.inputs.Fleet.IsCordoned(v.config.Self.Name) {
+	if v.Channel.HaltClearedPosition.Compare(v.Fault.RecordPosition) > 0 {
 		v.Fault = Failure{}
 	}
 	v.CommandPosition = getMaxPosition(v.CommandPosition, v.Channel.HookRetryPosition, v.Channel.HaltClearedPosition)
+}
+
+// applyCordon discards the failed checks and Fault at the end of a cordon. Until then
+// the server reports Fault, since only the controller knows whether that has preceded the cordon.
+func (v *View) applyCordon() {
+	wasCordoned := v.IsCordoned
+	if v.IsCordoned = v.inputs.Fleet.IsCordoned(v.config.Self.Name); wasCordoned && !v.IsCordoned {
+		v.isHealthOutdated = v.isHealthOutdated || v.health == rollout.HealthUnhealthy || v.failedCheckCount > 0
+		v.Fault, v.failedCheckCount = Failure{}, 0
+	}
 }
 
 // dropForeignCommands forgets a retry-hook or clear-halt of another fleet, which no command of this one would follow.

@@ -15,6 +15,7 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 		RunningName: runningName, RunningPosition: c.ActivePosition,
 		IsLoaded: c.ActiveRelease != "" && (c.HookState == HookNone || c.HookState == HookSucceeded),
 		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsRetryAfterRepair: c.IsRetryAfterRepair,
+		IsCordoned: c.IsCordoned, MayHaveLostFault: c.MayHaveLostFault,
 		FailedPosition: c.FailedPosition, FailedName: c.FailedRelease, FailureCause: c.Reason, FailureRecordPosition: c.FailureRecordPosition,
 		Fault: c.Fault, FaultRecordPosition: c.FaultRecordPosition, IsConfirmed: c.IsConfirmed, IsConfirmedWithoutPlan: c.IsConfirmedWithoutPlan,
 		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures, FailureBackup: c.FailureBackup,

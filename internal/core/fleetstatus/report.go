@@ -90,8 +90,8 @@ type ChannelReport struct {
 	AwaitedPosition, FaultRecordPosition record.Position
 	Health                               rollout.Health
 	Fault                                string
-	IsConfirmed                          bool
-	IsRetryAfterRepair                   bool
+	IsConfirmed, MayHaveLostFault        bool
+	IsRetryAfterRepair, IsCordoned       bool
 	FailureBackup                        rollout.FailureBackup
 	IsActivating, PredatesController     bool
 	// IsConfirmedWithoutPlan is as in rollout.Report.

@@ -33,6 +33,8 @@ type Input struct {
 	Servers map[string][]Server
 	// FindRemovalCause returns why Servers lacks a name. It is membership.RemovalUnknown without a tombstone, and if the function is nil.
 	FindRemovalCause func(nodeName string) membership.RemovalCause
+	// FollowsCleanExit returns Server.FollowsCleanExit for a member that does not subscribe to the channel, and false for a removed name. It may be nil.
+	FollowsCleanExit func(nodeName string) bool
 	// ListeningTime is how long the leader has been able to receive reports. It bounds each Server.SilentTime.
 	ListeningTime time.Duration
 	// IsNewCluster is set if the state was inherited from an earlier cluster, whose last grants it may lack.

@@ -206,9 +206,10 @@ func applyActivationProgress(rollout *Rollout, server *Server, entry Entry) Entr
 	return entry
 }
 
-// applyFailures also applies to the last report of an unreachable server. Under a cordon, only a failed activation counts.
+// applyFailures also applies to the last report of an unreachable server.
+// Under a cordon, only a failed activation counts, a crash in its hook, and what explains a silence from before the cordon.
 func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entry {
-	report := server.Report
+	report, isCordoned := server.Report, server.Report.IsCordoned || p.fleet.IsCordoned(server.Name)
 	isRunning := report.RunningPosition == rollout.Position || report.hasWrongVariant() && report.RunningName == rollout.ReleaseName
 	switch {
 	case report.FailedPosition == rollout.Position && report.FailureRecordPosition.Compare(entry.RecordPosition) >= 0, p.hasUnlistedFailure(rollout, server, entry):
@@ -220,7 +221,7 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 		if entry.RecordPosition.Compare(rollout.HaltClearedPosition) < 0 {
 			entry.Phase, entry.Cause = PhaseExcused, ""
 		}
-	case p.fleet.IsCordoned(server.Name):
+	case isCordoned && (entry.IsExempt || !entry.IsSilent() && (entry.Phase != PhaseGranted || report.Fault == "")):
 		entry.HadRelease = false
 	case entry.Cause == "" && hasReturnedWithEarlierDisk(rollout, server, entry) && server.FollowsCleanExit && (entry.Phase == PhaseObserved || p.isTrusted(rollout)):
 		entry.HadRelease = false
@@ -231,7 +232,7 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 		entry.isMonitored() && (rollout.Result != ResultSucceeded || rollout.isHaltedBy(entry)) && !p.isTrusted(rollout):
 		entry.Cause, entry.RecordPosition, entry.IsRetry = truncateCause(report.Fault), report.FaultRecordPosition, false
 		entry.RevokedRetryPosition = record.Position{}
-	case report.Health == HealthUnhealthy && report.IsLoaded && !report.hasWrongVariant() && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isUnproven(rollout):
+	case report.Health == HealthUnhealthy && !isCordoned && report.IsLoaded && !report.hasWrongVariant() && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isUnproven(rollout):
 		entry.Cause, entry.RecordPosition = "the health check fails", p.fleet.Position
 	}
 	return entry

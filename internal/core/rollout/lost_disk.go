@@ -15,13 +15,14 @@ func hasReturnedWithEarlierDisk(rollout *Rollout, server *Server, entry Entry) b
 	// Without a silence, a lower position may be that of a delayed report.
 	hasSwitched := entry.Phase == PhaseObserved || entry.HasSwitched
 	return entry.HadRelease && server.Report.RunningName == "" ||
-		hasSwitched && entry.IsSilent() && server.Report.RunningPosition.Compare(rollout.Position) < 0
+		hasSwitched && entry.IsSilent() && server.Report.RunningPosition.Compare(rollout.Position) < 0 ||
+		entry.Phase == PhaseObserved && entry.IsSilent() && server.Report.MayHaveLostFault && rollout.Result == ResultNone
 }
 
 // mayHaveLostFailure reports whether both server and the trackers may have lost the evidence of a failure in rollout.
 func (p *pass) mayHaveLostFailure(rollout *Rollout, server *Server, previous Entry) bool {
 	isEmpty := server.Report.RunningName == "" && server.Report.FailedPosition == record.Position{}
-	return previous.HasLostDisk || rollout.LacksHistory && isEmpty && (p.input.IsNewCluster || previous.Phase == PhaseUnknown)
+	return previous.HasLostDisk || rollout.LacksHistory && !p.isUnobservedPromotion(rollout) && isEmpty && (p.input.IsNewCluster || previous.Phase == PhaseUnknown)
 }
 
 // dropLostDisks deletes the entries with HasLostDisk once a halt would protect no other server from the release.

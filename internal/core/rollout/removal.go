@@ -7,7 +7,7 @@ import "rackswarm/internal/core/membership"
 func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entry {
 	cause := p.findRemovalCause(nodeName)
 	mayRun := mayRunAfter(cause)
-	hasLeftCleanly := entry.Presence == PresenceDeparted || cause == membership.RemovalDeparted && entry.Phase == PhaseObserved
+	hasLeftCleanly := entry.Presence == PresenceDeparted || entry.Phase == PhaseObserved && (cause == membership.RemovalDeparted || p.hasUnsubscribedCleanly(nodeName, entry))
 	isRetiredUnderCordon := !mayRun && (entry.Phase == PhaseAbsent && entry.HasSwitched || p.isObservedUnderCordon(nodeName, entry))
 	switch {
 	case cause == membership.RemovalUnknown && p.input.ListeningTime < SilenceTimeout: // A new leader may lack the name.
@@ -33,6 +33,11 @@ func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entr
 		return Entry{}
 	}
 	return entry
+}
+
+// hasUnsubscribedCleanly reports whether the server has exited and started without the channel between two passes.
+func (p *pass) hasUnsubscribedCleanly(nodeName string, entry Entry) bool {
+	return !entry.IsSilent() && p.input.FollowsCleanExit != nil && p.input.FollowsCleanExit(nodeName)
 }
 
 func (p *pass) findRemovalCause(nodeName string) membership.RemovalCause {

@@ -44,6 +44,10 @@ type Report struct {
 	// FailureRecordPosition and FaultRecordPosition are the highest of the release's position, and those of the
 	// last retry-hook and clear-halt that the server knew at the time.
 	FailureRecordPosition, FaultRecordPosition record.Position
+	// MayHaveLostFault is set from a start on a copy of the disk, which shows no clean exit of an observed server, until an activation succeeds.
+	MayHaveLostFault bool
+	// IsCordoned is set if the record that the server has applied has its cordon, so Health and Fault may result from maintenance.
+	IsCordoned bool
 	// IsConfirmed is set once an Assignment has had RunningPosition as its ConfirmedPosition.
 	IsConfirmed bool
 	// IsConfirmedWithoutPlan is set if the release had no plan at that time, as after its replacement.

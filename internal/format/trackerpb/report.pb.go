@@ -331,8 +331,12 @@ type ChannelDetails struct {
 	IsSubscribedByPattern bool `protobuf:"varint,120,opt,name=is_subscribed_by_pattern,json=isSubscribedByPattern,proto3" json:"is_subscribed_by_pattern,omitempty"`
 	// The last Assignment.failure_backup that the server has stored.
 	FailureBackup []byte `protobuf:"bytes,140,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The record that the server has applied has its cordon, so health and fault may result from maintenance.
+	IsCordoned bool `protobuf:"varint,150,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
+	// The process has started on a copy of the disk, which shows no clean exit of an observed server, and no activation has succeeded since.
+	MayHaveLostFault bool `protobuf:"varint,151,opt,name=may_have_lost_fault,json=mayHaveLostFault,proto3" json:"may_have_lost_fault,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChannelDetails) Reset() {
@@ -559,6 +563,20 @@ func (x *ChannelDetails) GetFailureBackup() []byte {
 		return x.FailureBackup
 	}
 	return nil
+}
+
+func (x *ChannelDetails) GetIsCordoned() bool {
+	if x != nil {
+		return x.IsCordoned
+	}
+	return false
+}
+
+func (x *ChannelDetails) GetMayHaveLostFault() bool {
+	if x != nil {
+		return x.MayHaveLostFault
+	}
+	return false
 }
 
 // ReleaseDetails describes the local copy of one release of a channel.
@@ -1000,7 +1018,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\x8e\v\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xe0\v\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -1032,7 +1050,10 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"hookOutput\x12J\n" +
 	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPosition\x127\n" +
 	"\x18is_subscribed_by_pattern\x18x \x01(\bR\x15isSubscribedByPattern\x12&\n" +
-	"\x0efailure_backup\x18\x8c\x01 \x01(\fR\rfailureBackupB\x14\n" +
+	"\x0efailure_backup\x18\x8c\x01 \x01(\fR\rfailureBackup\x12 \n" +
+	"\vis_cordoned\x18\x96\x01 \x01(\bR\n" +
+	"isCordoned\x12.\n" +
+	"\x13may_have_lost_fault\x18\x97\x01 \x01(\bR\x10mayHaveLostFaultB\x14\n" +
 	"\x12_max_hook_failuresJ\x04\b\x14\x10\x18J\x04\b\x19\x10\x1a\"\xdc\x01\n" +
 	"\x0eReleaseDetails\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +

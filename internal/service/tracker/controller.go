@@ -92,6 +92,12 @@ func (t *Tracker) buildControllerInput(view consensus.ControllerView) rollout.In
 		defer t.mutex.Unlock()
 		return t.findRemovalCause(name)
 	}
+	input.FollowsCleanExit = func(name string) bool {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		listed := t.controller.listed[name]
+		return listed != nil && listed.passNumber == t.controller.passCount && listed.status.followsCleanExit
+	}
 	return input
 }
 

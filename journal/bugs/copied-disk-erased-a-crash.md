@@ -1,0 +1,13 @@
+# A copy of the data directory erased a crash
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** A canary was killed in its bake, and the plan halted. It returned with a copy of its data directory, and the release reached every server.
+
+**Cause.** The agent records no crash on a restored disk, since a backup of a running server shows no clean exit either. The controller counted only an earlier or empty disk.
+
+**Fix.** The agent reports `may_have_lost_fault`. If that ends the silence of an observed server before the success, and no clean exit precedes it, the controller counts it like an earlier disk.
+
+**Cost.** One field in the report. A crash during the hook is not counted this way; that hook runs again.
+
+**Tests.** `TestReturnWithACopyOfTheDiskEndsOnlyACleanExit` and `TestMaintenanceDirectlyAfterASuccessIsNoFailure`.
