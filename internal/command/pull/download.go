@@ -199,7 +199,7 @@ func (d *download) fetchManifest(ctx context.Context) (*manifest.Manifest, error
 	return manifest.Parse(d.document.GetBytes())
 }
 
-// fetchPieces returns nil once stored is sealed.
+// fetchPieces returns nil once stored is sealed, and no file has changed since.
 func (d *download) fetchPieces(ctx context.Context, stored *storage.Release, described *manifest.Manifest) error {
 	for {
 		if err := d.fetchOfferedPieces(ctx, stored, described, d.offered.Load()); !errors.Is(err, errOfferChanged) {
@@ -236,6 +236,6 @@ func (d *download) fetchOfferedPieces(ctx context.Context, stored *storage.Relea
 		if errors.Is(fault, storage.ErrDiskSlow) {
 			fault = nil
 		}
-		return stored.IsSealed(), stored.GetDurableBytes(), fault
+		return stored.VerifySeals(), stored.GetDurableBytes(), fault
 	})
 }

@@ -122,6 +122,9 @@ func (o *outputDirectory) storeRelease(ctx context.Context, id manifest.Digest, 
 	if err := o.checkModesAreStored(); err != nil {
 		return err
 	}
+	if err := o.checkNamesAreDistinct(described, os.Lstat); err != nil {
+		return err
+	}
 	store, err := storage.Open(o.workPath, storage.Options{ReserveBytes: 1}) // the volume may be sized for the release
 	if err != nil {
 		return err

@@ -28,6 +28,9 @@ func (r *Release) isSealedLocked() bool {
 	return r.sealedCount == len(r.files) && r.pending.isEmpty() && !r.isCommitting && !r.isManifestUnsaved && len(r.suspectPieces) == 0
 }
 
+// VerifySeals reports whether the release is sealed and no file has changed since. It starts the repair of each changed file.
+func (r *Release) VerifySeals() bool { return r.IsSealed() && r.checkSeals(0, len(r.files)) }
+
 // WaitSealed blocks until the release is sealed and no file has changed since. Damage
 // found meanwhile is reported through TakeChanges, and the wait continues.
 func (r *Release) WaitSealed(ctx context.Context) error {
