@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -99,11 +101,23 @@ func (t *classifyingTransport) RoundTrip(request *http.Request) (*http.Response,
 	switch _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); {
 	case err == nil:
 		t.hasResponse.Store(true)
+		response.Body = classifyingBody{response.Body}
 	case isUntrusted, isPlainHTTPResponse(err):
 	case t.hasResponse.Load() || t.failureCount.Add(1) < maxAttemptCount:
 		err = &temporaryError{cause: err}
 	}
 	return response, err
+}
+
+// classifyingBody marks the failures of a connection as temporary, also where a library reads the response.
+type classifyingBody struct{ io.ReadCloser }
+
+func (b classifyingBody) Read(data []byte) (int, error) {
+	readCount, err := b.ReadCloser.Read(data)
+	if _, isNetworkErr := errors.AsType[*net.OpError](err); isNetworkErr {
+		err = &temporaryError{cause: err}
+	}
+	return readCount, err
 }
 
 func isPlainHTTPResponse(err error) bool {

@@ -74,13 +74,7 @@ func newRegistryRepository(reference string, usesPlainHTTP bool) (*registryRepos
 		response.Body.Close()
 		return nil, client.newStatusError(request.URL.Host, response.StatusCode, response.Header)
 	})}
-	authorized := &auth.Client{Client: delayReporter, Cache: auth.NewSingleContextCache(), Credential: func(ctx context.Context, host string) (auth.Credential, error) {
-		credential, err := credentials.Credential(store)(ctx, host)
-		if err != nil { // It may quote the stored value.
-			err = fmt.Errorf("the entry for %s in the Docker configuration is invalid, or its credential helper has failed", host)
-		}
-		return credential, err
-	}}
+	authorized := &auth.Client{Client: delayReporter, Cache: auth.NewSingleContextCache(), Credential: newDockerCredentialFunc(store)}
 	client.sendAuthorized = func(request *http.Request) (*http.Response, error) {
 		response, err := authorized.Do(request)
 		if refusal, isTokenRefused := errors.AsType[*errcode.ErrorResponse](err); isTokenRefused {

@@ -80,6 +80,7 @@ func openS3Bucket(ctx context.Context, source string) (*s3Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration for %q: %w", source, err)
 	}
+	loaded.Credentials = redactProcessErrors(loaded.Credentials)
 	loaded.RetryMaxAttempts = cmp.Or(loaded.RetryMaxAttempts, maxAttemptCount)
 	client := s3.NewFromConfig(loaded, func(options *s3.Options) {
 		options.UsePathStyle = options.BaseEndpoint != nil                                        // Few other stores have a DNS name for each bucket.
