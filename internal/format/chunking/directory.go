@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -277,14 +278,19 @@ func statUncached(filePath string) (fs.FileInfo, error) {
 
 func describeFile(relativePath string, info fs.FileInfo, storage storageTraits) sourceFile {
 	stat := info.Sys().(*syscall.Stat_t)
-	file := sourceFile{path: relativePath, version: getFileVersion(info), storage: storage.kind}
+	file := sourceFile{path: relativePath, version: getFileVersion(info), storage: storage.kind, inode: getInodeVersion(info, storage.kind), hasOpenedOtherInode: new(atomic.Bool)}
 	file.isTimeAmbiguous = stat.Mtim.Nsec == 0 && time.Since(info.ModTime()).Abs() < maxTimeGranularity ||
 		storage.mayLackChangeTime && stat.Ctim.Nano() <= stat.Mtim.Nano()
-	// FUSE and SMB may number an inode anew after the kernel has evicted it.
-	if file.inode.changeTimeNanoseconds = stat.Ctim.Nano(); file.storage != storageMount {
-		file.inode.number = stat.Ino
-	}
 	return file
+}
+
+func getInodeVersion(info fs.FileInfo, storage storageKind) inodeVersion {
+	stat := info.Sys().(*syscall.Stat_t)
+	version := inodeVersion{changeTimeNanoseconds: stat.Ctim.Nano()}
+	if storage != storageMount { // FUSE and SMB may number an inode anew after the kernel has evicted it.
+		version.number = stat.Ino
+	}
+	return version
 }
 
 func getFileVersion(info fs.FileInfo) fileVersion {
@@ -383,6 +389,10 @@ func (f localFile) Close() error {
 	info, err := f.file.Stat()
 	if err == nil && getFileVersion(info) != f.listed.version {
 		return ErrSourceChanged
+	}
+	// A link or a directory in its path may be switched back before the last listing.
+	if err == nil && getInodeVersion(info, f.listed.storage) != f.listed.inode {
+		f.listed.hasOpenedOtherInode.Store(true)
 	}
 	return err
 }

@@ -52,6 +52,27 @@ func TestContentDecidesWhereOnlyTheInodeHasChanged(t *testing.T) {
 	}
 }
 
+func TestContentDecidesWhereALinkWasSwitchedAndSwitchedBack(t *testing.T) {
+	for content, expectedErr := range map[string]error{"content": nil, "CONTENT": ErrSourceChanged} {
+		directory := writeTree(t, map[string]string{"v1/model": "content", "v2/model": content})
+		switchLink := func(target string) {
+			require.NoError(t, os.RemoveAll(directory+"/latest"))
+			require.NoError(t, os.Symlink(target, directory+"/latest"))
+		}
+		for _, name := range []string{"v1", "v2"} {
+			require.NoError(t, os.Chtimes(directory+"/"+name+"/model", time.Time{}, time.Unix(1, 0)))
+		}
+		switchLink("v1")
+		listing, err := ListDirectory(t.Context(), directory+"/latest", ListOptions{})
+		require.NoError(t, err)
+		switchLink("v2")
+		source, err := scanListing(t.Context(), listing, Options{})
+		require.NoError(t, err)
+		switchLink("v1")
+		require.ErrorIs(t, source.CheckUnchanged(t.Context()), expectedErr)
+	}
+}
+
 // seekCountingTree counts the handles of a fileTree, and the reads that do not continue the last one.
 type seekCountingTree struct {
 	fileTree

@@ -8,6 +8,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"sync/atomic"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -74,6 +75,8 @@ type sourceFile struct {
 	isTimeAmbiguous bool
 	// hasWriter is set by inspectFiles if a process has the file open for writing.
 	hasWriter bool
+	// hasOpenedOtherInode is set once a handle has differed from inode. It is nil for an object, and shared by copies.
+	hasOpenedOtherInode *atomic.Bool
 }
 
 // fileVersion changes when a file is written or replaced.
@@ -170,7 +173,8 @@ func (l *Listing) listUncertainFiles(ctx context.Context) (isUncertain []bool, e
 	}
 	isUncertain = make([]bool, len(l.files))
 	for index, file := range l.files {
-		isUncertain[index] = file.storage == storageUntracked || file.isTimeAmbiguous || file.hasWriter || current.files[index].inode != file.inode
+		isUncertain[index] = file.storage == storageUntracked || file.isTimeAmbiguous || file.hasWriter || current.files[index].inode != file.inode ||
+			file.hasOpenedOtherInode != nil && file.hasOpenedOtherInode.Load()
 	}
 	return isUncertain, nil
 }

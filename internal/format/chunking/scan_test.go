@@ -32,6 +32,10 @@ func ScanDirectory(ctx context.Context, directory string, options Options) (*sca
 	if err != nil {
 		return nil, err
 	}
+	return scanListing(ctx, listing, options)
+}
+
+func scanListing(ctx context.Context, listing *Listing, options Options) (*scannedSource, error) {
 	source, err := listing.OpenSource(ctx, options.CutOptions, options.Base)
 	if err != nil {
 		return nil, err
