@@ -12,7 +12,8 @@
 
 **Second regression.** A third tester found that the confirming origin then kept that release for 3 minutes beyond `--retain-releases`, and refused the next upload. The confirmation took a lease.
 An origin now asks another origin as a server does: for a reread without a lease. The marks on both copies already order the evictions.
+That tester also lost a last copy: a third origin evicted its own on the evidence of the leased one. A rollback's lease can leave such a copy too, so a holding now has `is_only_leased`, and confirms no such eviction. An origin of an earlier version does not set it.
 
 **Cost.** The full origin keeps that release and reports `disk is full`, unless another node keeps it.
 
-**Tests.** `TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast`, `TestOriginEvictsForAStagedReleaseWhatItsActivationExpiresOnBothOrigins`, `TestOriginExpiresACopyThatHasConfirmedTheEvictionOfAnother`.
+**Tests.** `TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast`, `TestOriginEvictsForAStagedReleaseWhatItsActivationExpiresOnBothOrigins`, `TestOriginExpiresACopyThatHasConfirmedTheEvictionOfAnother`, `TestCopyIsOnlyLeasedBeyondTheRetention`, `TestCopyThatOnlyALeaseKeepsReplacesNone`.

@@ -22,9 +22,9 @@ type peerHolding struct {
 func (h peerHolding) hasConsent() bool { return h.peer.IsOrigin && h.IsEvictedWithConsent }
 
 // canReplace reports whether the peer keeps h as long as this origin would keep own. The activation
-// of a release that state has staged may expire both, and another origin keeps its copy until then.
+// of a release that state has staged may expire both, and another origin keeps its copy until then, unless that needs a lease.
 func (h peerHolding) canReplace(own *replica.Holding, state record.State) bool {
-	return h.Channel == own.Channel && (h.IsLasting || h.peer.IsOrigin && !own.IsLasting && state.GetChannel(own.Channel).Staged != nil)
+	return h.Channel == own.Channel && (h.IsLasting || h.peer.IsOrigin && !h.IsOnlyLeased && !own.IsLasting && state.GetChannel(own.Channel).Staged != nil)
 }
 
 // surveyPeers returns the holdings of the other origins, or of the servers, that answer in time.

@@ -33,6 +33,8 @@ type Channel struct {
 
 	// leasedIDs are those of RetainedIDs that a refill's or a rollback's lease keeps, and pinnedIDs those that a rollback is about to commit.
 	leasedIDs, pinnedIDs []manifest.Digest
+	// onlyLeasedIDs are those of RetainedIDs that the node would not keep without a lease.
+	onlyLeasedIDs []manifest.Digest
 }
 
 // iterateRetained yields each of RetainedIDs with its rank. One beyond RetainedRanks is a release of its own, below all earlier ones.

@@ -40,6 +40,8 @@ type Holding struct {
 	IsEvictedWithConsent bool
 	// IsUnchecked is set if Config.ListUnchecked has the release.
 	IsUnchecked bool
+	// IsOnlyLeased is set if the node deletes the release once its leases have ended.
+	IsOnlyLeased bool
 
 	isOnlyStaged bool
 	// isAtRisk and isNeeded are as in replicapb.Holding. Plan.ListRetained sets only isNeeded, as for a server.
@@ -74,7 +76,7 @@ func decodeHoldings(response *replicapb.HoldingsResponse) (holdings []Holding) {
 			holdings = append(holdings, Holding{
 				Release: *release, Channel: encoded.GetChannel(), IsComplete: encoded.GetIsComplete(), IsLasting: encoded.GetIsLasting(),
 				RecordPosition: record.DecodePosition(response.GetRecordPosition()), isOnlyStaged: encoded.GetIsOnlyStaged(), IsEvictedWithConsent: encoded.GetIsEvictedWithConsent(),
-				IsUnchecked: encoded.GetIsUnchecked(), isAtRisk: encoded.GetIsAtRisk(), isNeeded: encoded.GetIsNeeded(),
+				IsUnchecked: encoded.GetIsUnchecked(), isAtRisk: encoded.GetIsAtRisk(), isNeeded: encoded.GetIsNeeded(), IsOnlyLeased: encoded.GetIsOnlyLeased(),
 			})
 		}
 	}
@@ -188,7 +190,7 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, markedDigest
 		}
 		response.Holdings = append(response.Holdings, &replicapb.Holding{
 			IsAtRisk: hasUnusableDisk || slices.Contains(markedDigests, holding.ManifestDigest), IsNeeded: holding.isNeeded,
-			Channel: holding.Channel, Release: record.EncodeRelease(&holding.Release), IsOnlyStaged: holding.isOnlyStaged,
+			Channel: holding.Channel, Release: record.EncodeRelease(&holding.Release), IsOnlyStaged: holding.isOnlyStaged, IsOnlyLeased: holding.IsOnlyLeased,
 			IsComplete: isComplete[holding.ManifestDigest], IsLasting: holding.IsLasting, IsUnchecked: slices.Contains(uncheckedDigests, holding.ManifestDigest),
 			IsEvictedWithConsent: p.config.IsEvictedWithConsent != nil && p.config.IsEvictedWithConsent(holding.ManifestDigest),
 		})
@@ -247,6 +249,7 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 			earlier := templates[key{channel.Name, id}] // Several releases may share a variant.
 			templates[key{channel.Name, id}] = Holding{
 				IsLasting: earlier.IsLasting || rank < lastingCount, isNeeded: earlier.isNeeded || !isDisplaced || slices.Contains(channel.leasedIDs, id),
+				IsOnlyLeased: slices.Contains(channel.onlyLeasedIDs, id),
 			}
 		}
 	}

@@ -113,6 +113,7 @@ func (t *leaseTable) addLeasedReleases(channels []Channel, now time.Time) []Chan
 			}
 			if !slices.Contains(channels[index].RetainedIDs, holding.GetID()) {
 				channels[index].RetainedIDs = append(slices.Clip(channels[index].RetainedIDs), holding.GetID())
+				channels[index].onlyLeasedIDs = append(slices.Clip(channels[index].onlyLeasedIDs), holding.GetID())
 			}
 		}
 	}

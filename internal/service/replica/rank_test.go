@@ -60,3 +60,23 @@ func TestCopyThatTheActivationOfAStagedReleaseExpiresDoesNotLast(t *testing.T) {
 		require.Equal(t, isOldestLasting, holdings[1].IsLasting, "retainedCount %d", retainedCount)
 	}
 }
+
+func TestCopyIsOnlyLeasedBeyondTheRetention(t *testing.T) {
+	f, leases := newDecisionFixture("a"), &leaseTable{}
+	listRetained := func() []Holding {
+		return (&Plan{State: f.state, config: &Config{}, channels: leases.addLeasedReleases(f.channels, f.now), list: f.list}).ListRetained()
+	}
+	listOnlyLeased := func() (names []string) {
+		for _, holding := range listRetained() {
+			if holding.IsOnlyLeased {
+				names = append(names, holding.Name)
+			}
+		}
+		return names
+	}
+	f.rollOutReleases("a", "v1", "v2")
+	require.True(t, leases.grantLease(newLeaseRequest(1, true, computeID("manifest of v1")), listRetained(), f.now))
+	require.Empty(t, listOnlyLeased())
+	f.rollOutReleases("a", "v3")
+	require.Equal(t, []string{"v1"}, listOnlyLeased())
+}

@@ -331,7 +331,9 @@ type Holding struct {
 	// The node is about to evict its copy, or its disk is unusable. No other node may rely on that copy.
 	IsAtRisk bool `protobuf:"varint,8,opt,name=is_at_risk,json=isAtRisk,proto3" json:"is_at_risk,omitempty"`
 	// An origin has no usable copy, and expects to refill the release. A server keeps it beyond its pending switch.
-	IsNeeded      bool `protobuf:"varint,9,opt,name=is_needed,json=isNeeded,proto3" json:"is_needed,omitempty"`
+	IsNeeded bool `protobuf:"varint,9,opt,name=is_needed,json=isNeeded,proto3" json:"is_needed,omitempty"`
+	// The node deletes the release once its leases have ended.
+	IsOnlyLeased  bool `protobuf:"varint,10,opt,name=is_only_leased,json=isOnlyLeased,proto3" json:"is_only_leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *Holding) GetIsAtRisk() bool {
 func (x *Holding) GetIsNeeded() bool {
 	if x != nil {
 		return x.IsNeeded
+	}
+	return false
+}
+
+func (x *Holding) GetIsOnlyLeased() bool {
+	if x != nil {
+		return x.IsOnlyLeased
 	}
 	return false
 }
@@ -787,7 +796,7 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x129\n" +
 	"\bholdings\x18\x02 \x03(\v2\x1d.rackswarm.replica.v1.HoldingR\bholdings\x12\x1a\n" +
 	"\bmanifest\x18\x03 \x01(\fR\bmanifestJ\x04\b\n" +
-	"\x10\v\"\xd6\x02\n" +
+	"\x10\v\"\xfc\x02\n" +
 	"\aHolding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12$\n" +
@@ -800,7 +809,9 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\fis_unchecked\x18\a \x01(\bR\visUnchecked\x12\x1c\n" +
 	"\n" +
 	"is_at_risk\x18\b \x01(\bR\bisAtRisk\x12\x1b\n" +
-	"\tis_needed\x18\t \x01(\bR\bisNeeded\"\x8e\x01\n" +
+	"\tis_needed\x18\t \x01(\bR\bisNeeded\x12$\n" +
+	"\x0eis_only_leased\x18\n" +
+	" \x01(\bR\fisOnlyLeased\"\x8e\x01\n" +
 	"\x0eRetentionLease\x12!\n" +
 	"\frequester_id\x18\x01 \x01(\x06R\vrequesterId\x12)\n" +
 	"\x10manifest_digests\x18\x02 \x03(\fR\x0fmanifestDigests\x12\x1a\n" +
