@@ -142,6 +142,7 @@ func TestDeployReportsItsRollbackOnceThatHasEnded(t *testing.T) {
 	require.Equal(t, []any{2, []string{"agent-2"}, "v1", true}, []any{result.FailedStep, result.FailedServers, result.RollbackRelease, result.IsRolledBack})
 	fleet.RequireActive(good)
 	require.ElementsMatch(t, []string{"agent-1 v2", "agent-2 v2", "agent-1 v1", "agent-2 v1"}, fleet.log.readLines()[3:])
+	require.Contains(t, fleet.MustRun("rotate-key").Stdout, `"v1" stays active`)
 }
 
 func TestHaltedPlanContinuesAfterARetry(t *testing.T) {

@@ -52,14 +52,17 @@ type rotateKeyCommand struct{ rotationFlags }
 
 func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) error {
 	var issued *record.Record
+	var active *record.Release
 	if err := c.runRotation(ctx, environment, func(operatorClient *operator.Operator, rotation *operator.KeyRotation) (err error) {
-		issued, err = operatorClient.RotateKey(ctx, rotation)
+		if issued, err = operatorClient.RotateKey(ctx, rotation); err == nil {
+			active = operatorClient.FindActiveRelease(ctx, issued)
+		}
 		return err
 	}); err != nil {
 		return err
 	}
 	fmt.Fprintf(environment.stdout, "Record %s revokes every earlier signing key. Issue new credentials to any other operators.\n", issued.State.Position)
-	if active := issued.State.GetChannel(record.DefaultChannel).Active; active != nil {
+	if active != nil {
 		fmt.Fprintf(environment.stdout, "Release %q stays active. If an earlier key was stolen, check `rackswarm releases`.\n", active.Name)
 	}
 	return nil

@@ -59,6 +59,16 @@ func (o *Operator) RotateKey(ctx context.Context, rotation *KeyRotation) (*recor
 	return issued, rotation.storeKey(issued, err)
 }
 
+// FindActiveRelease returns the active release of the operator's channel under issued, after any rollback by its plan.
+// It returns nil if there is none, or if no tracker reports the state of that plan.
+func (o *Operator) FindActiveRelease(ctx context.Context, issued *record.Record) *record.Release {
+	resolved, err := o.resolveRecord(ctx, issued)
+	if err != nil {
+		return nil
+	}
+	return resolved.State.GetChannel(o.channel).Active
+}
+
 // getCurrentSubject returns Subject with the key generation of newest, for a record before the rotation.
 func (r *KeyRotation) getCurrentSubject(newest *record.Record) credentials.Identity {
 	subject := r.Subject
