@@ -6,7 +6,11 @@
 
 **Cause.** The cordon forbids the later rollbacks, and the record has dropped the first.
 
-**Why it stays.** Each such rollback can be the only one that concerns some stopped server, so no bounded list has them all. These options were considered on paper, and none was built:
+**Why it stays.** Each such rollback can be the only one that concerns some stopped server, so no bounded list has them all.
+
+**Attempt.** Dropping the newest entries instead of the oldest passes the test below, and only moves the loss. Of 40 servers that each stopped before another of 40 rollbacks, five then missed theirs, and those were among the most recent. Now the seven oldest do. It was undone.
+
+These options were considered on paper:
 
 | Option | Why not |
 |---|---|
