@@ -209,3 +209,26 @@ func TestSkippedDrainKeepsAnEarlierOne(t *testing.T) {
 		require.Equal(t, wasDrained, s.startAction() == "load v1")
 	}
 }
+
+func TestRepetitionWhoseDrainFailsBeforeItsStartWaitsForARetry(t *testing.T) {
+	for _, hasReverted := range []bool{false, true} {
+		s := newTestServer(Config{HasPreActivationHook: true, RevertsOnFailure: true})
+		if hasReverted {
+			s.publishRelease("v2")
+			s.failingActions = []string{"load v2"}
+			s.runActions()
+			s.inputs.Assignment.BlockedPositions = []record.Position{s.channel.Active.Position}
+		}
+		s.RequestReload()
+		s.runActionsUntil("drain v1")
+		s.FinishAction(Result{FailureCause: "write timeout", IsDrainSkipped: true})
+		s.inputs.Assignment.GrantedPosition = s.Current.Position // The controller has yet to see the failure.
+		require.Empty(t, s.startAction())
+		require.Zero(t, s.getReport().AwaitedPosition)
+		require.Contains(t, s.getReport().Reason, "write timeout")
+
+		s.retryHooks()
+		require.Equal(t, []string{"drain v1", "load v1"}, s.runActions())
+		require.Zero(t, s.Failure)
+	}
+}

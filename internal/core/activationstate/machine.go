@@ -225,8 +225,8 @@ func (m *Machine) failAttempt(cause string) {
 	} else if !isLinkedUndrain { // That release has no position.
 		m.Failure = failure
 	}
-	// After a failed drain, the hook of Current or that of the revert still has to end it.
-	hasHookFailed := attempt.Release == m.Current && (attempt.Action != ActionDrain || m.canRevert())
+	// After a failed drain, the hook of Current or that of the revert still has to end it. Without a drain to end, a pending hook would start again under the same grant.
+	hasHookFailed := attempt.Release == m.Current && (attempt.Action != ActionDrain || m.canRevert() || !m.IsDrained)
 	if m.Attempt = (Attempt{}); hasHookFailed {
 		m.HookState, m.HasHookCrashed = fleetstatus.HookFailed, false
 	}
