@@ -6,7 +6,9 @@
 
 **Cause.** In a fleet of over 32 nodes, a round asks few random peers of other racks. A relay collects answers only while it is asked, and a server that polls alone seldom asks it. Its rack peers [forward no request](server-behind-two-relays-never-switched.md).
 
-**Open.** No fix was tried. A build that always asks the relay passes the test, but the server must first identify the relay, whose first response has no recent answers. Asking more random peers would make each of them call the origins and the witnesses, which needs a measurement on a large fleet.
-The server keeps its previous release meanwhile, and switches when the link returns.
+**Fix.** A node remembers the peers that it has failed to reach, and the three whose responses had the newest answers of those. Every round asks these relays. A server that has no quorum after its 15 fast rounds also searches for one: each round asks eight more peers, each twice, since only the second response has what that peer has collected.
+Only the choice of peers has changed. The same answers count as before, with the same age limits.
 
-**Test.** The expected failure `TestLateServersOfALargeFleetFindTheOnlyRelayOfTheirSite`.
+**Cost.** Up to 3 more calls in a round, and 19 more every 4 s once a server has waited for 15 s. Each recipient asks the origins, the witnesses and up to eight voters. The search covers two nodes a second, so it can take 4 minutes in a fleet of 480. The load on a large real fleet was not measured.
+
+**Test.** `TestLateServersOfALargeFleetFindTheOnlyRelayOfTheirSite`. In over 1,200 confirmations of that test, the median was 19 s and the maximum 51 s.

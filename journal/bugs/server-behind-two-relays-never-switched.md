@@ -10,7 +10,9 @@
 
 **Cost.** While such a server waits, each node within four links of it may ask every peer every 4 s.
 
-**Still open.** A larger fleet forwards no request: each recipient would forward it again and ask the origins, so one server could make the whole fleet call them. A server behind two relays there keeps its release until it reaches a tracker, or a peer that reaches the voters. So does one behind five relays in any fleet.
+**Larger fleets.** Forwarding to every peer would let one server make the whole fleet call the origins. A relay there forwards only to [its own known relays](late-server-seldom-asked-the-only-relay.md). It searches for one if a server that has waited for 15 s asks it in three rounds in sequence, and it has no quorum itself. The peers that it probes start no search.
+
+**Still open.** A server behind five relays keeps its release until it reaches a tracker, or a nearer peer. In a fleet of over 32 nodes, the same can happen behind three, or behind two if the server reaches many peers and so seldom asks the first.
 Accepting older answers again would let it activate a withdrawn release, which is worse.
 
-**Tests.** `TestServerConfirmsASwitchThroughSeveralRelays`, and the expected failure `TestServerOfALargeFleetConfirmsASwitchThroughTwoRelays`.
+**Tests.** `TestServerConfirmsASwitchThroughSeveralRelays`, `TestServerOfALargeFleetConfirmsASwitchThroughTwoRelays`, and the expected failure `TestServerConfirmsASwitchThroughFiveRelays`.

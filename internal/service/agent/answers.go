@@ -38,7 +38,7 @@ func (s *mergedSet) addAnswers(response *agentpb.GossipResponse, requestedAt tim
 		}
 	}
 	for _, relayed := range response.GetAnswers() {
-		answeredAt := requestedAt.Add(-time.Duration(relayed.GetAgeMilliseconds()) * time.Millisecond)
+		answeredAt := getAnswerTime(relayed, requestedAt)
 		added := answer{answeredAt: answeredAt, continuousAt: s.answers[relayed.GetNameHash()].continuousAt}
 		if relayed.GetIsContinuous() {
 			added.continuousAt = answeredAt
@@ -50,6 +50,11 @@ func (s *mergedSet) addAnswers(response *agentpb.GossipResponse, requestedAt tim
 		direct.continuousAt = requestedAt
 	}
 	addAnswer(nameHash, direct)
+}
+
+// getAnswerTime returns the earliest time of an answer in the response to a request that was sent after requestedAt.
+func getAnswerTime(relayed *agentpb.Answer, requestedAt time.Time) time.Time {
+	return requestedAt.Add(-time.Duration(relayed.GetAgeMilliseconds()) * time.Millisecond)
 }
 
 // findAnswer returns the zero answer if the node called name has given none.

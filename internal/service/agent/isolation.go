@@ -33,6 +33,8 @@ const (
 	collectionPeriod = gossipInterval * record.MaxVoterCount / maxVotersPerRound
 	// maxCollectionDepth bounds the relays between a server and the voters, so that collectors do not sustain each other.
 	maxCollectionDepth = 4
+	// probeDepth is the collection depth of a request that searches for a relay. Its recipient asks the voters, but starts no search of its own.
+	probeDepth = 2
 )
 
 // isolationDetector decides activationstate.Inputs.IsIsolated.
@@ -47,6 +49,7 @@ type isolationDetector struct {
 	// isNeeded is set while a switch depends on the result.
 	isNeeded atomic.Bool
 	wake     wakeup.Signal
+	finder   relayFinder
 }
 
 func newIsolationDetector(g *gossip, hasSilentMajority func() bool) *isolationDetector {
@@ -131,11 +134,7 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 			} else {
 				targets = responders.addSoleResponder(targets)
 			}
-			for _, peer := range targets {
-				var collectionDepth uint32
-				if roundCount > 0 {
-					collectionDepth = maxCollectionDepth
-				}
+			for peer, collectionDepth := range d.selectCollectionDepths(targets, roundCount) {
 				exchanges.Go(func() {
 					if d.requestAnswer(ctx, peer, collectionDepth) {
 						responders.last.Store(&peer)
@@ -153,6 +152,37 @@ func (d *isolationDetector) run(ctx context.Context, onChange func()) {
 			onChange()
 		}
 	}
+}
+
+// collectionDepths has the targets of a round, each with the argument of requestAnswer.
+type collectionDepths map[topology.Member]uint32
+
+// addTargets keeps the greater depth of a peer that is a target already.
+func (c collectionDepths) addTargets(peers []topology.Member, collectionDepth uint32) {
+	for _, peer := range peers {
+		c[peer] = max(c[peer], collectionDepth)
+	}
+}
+
+// selectCollectionDepths returns the requests of the round of run that follows roundCount others. In a large fleet, it adds the
+// known relays to targets. Only if the fast rounds have found no quorum does it search for others, and let its targets do so.
+func (d *isolationDetector) selectCollectionDepths(targets []topology.Member, roundCount int) collectionDepths {
+	depths, peers := collectionDepths{}, slices.Concat(d.gossip.peers.listPeers())
+	isLargeFleet := len(peers) >= smallFleetSize
+	switch {
+	case roundCount <= 0:
+		depths.addTargets(targets, 0)
+	case isLargeFleet && roundCount < fastRoundCount:
+		depths.addTargets(targets, 1)
+	default:
+		depths.addTargets(targets, maxCollectionDepth)
+	}
+	if isLargeFleet && len(targets) > 0 {
+		if depths.addTargets(d.finder.listRelays(), maxCollectionDepth); roundCount >= fastRoundCount {
+			depths.addTargets(d.finder.selectProbes(peers), probeDepth)
+		}
+	}
+	return depths
 }
 
 // responderTracker finds the only peer that a server can reach. Random rounds would ask it too seldom for recent answers.
@@ -201,40 +231,51 @@ func (d *isolationDetector) collectRequestedAnswers(ctx context.Context) {
 			roundCount = 0
 		}
 		lastRoundAt = time.Now()
-		targets, collectionDepth := d.selectCollectionTargets(roundCount), uint32(0)
-		// In a large fleet, forwarded requests would multiply, and every recipient would ask the origins.
-		if peers := slices.Concat(d.gossip.peers.listPeers()); forwardLimit > 0 && roundCount > 0 && len(peers) < smallFleetSize &&
-			!d.hasEnoughAnswers(d.buildPoll(firstMaxAnswerDelay, nil)) {
-			targets, collectionDepth = peers, forwardLimit
-		}
-		for _, peer := range targets {
+		for peer, collectionDepth := range d.selectCollectionRequests(roundCount, forwardLimit) {
 			exchanges.Go(func() { d.requestAnswer(ctx, peer, collectionDepth) })
 		}
 		wakeup.Sleep(ctx, gossipInterval)
 	}
 }
 
-// selectCollectionTargets returns the peers of the round of collectRequestedAnswers that directly follows roundCount others.
-func (d *isolationDetector) selectCollectionTargets(roundCount int) []topology.Member {
+// selectCollectionRequests returns the requests of the round of collectRequestedAnswers that directly follows roundCount others.
+func (d *isolationDetector) selectCollectionRequests(roundCount int, forwardLimit uint32) collectionDepths {
+	depths, peers, poll := collectionDepths{}, slices.Concat(d.gossip.peers.listPeers()), d.buildPoll(collectionPeriod, nil)
+	awaitedCount := min(2*roundCount, maxVotersPerRound)
+	switch {
+	case forwardLimit == 0 || d.hasEnoughAnswers(d.buildPoll(firstMaxAnswerDelay, nil)):
+	case len(peers) >= smallFleetSize: // Requests that are forwarded to every peer would multiply, and every recipient would ask the origins.
+		awaitedCount = maxVotersPerRound
+		if depths.addTargets(d.finder.listRelays(), forwardLimit); forwardLimit >= probeDepth && roundCount > 1 && !d.hasEnoughAnswers(poll) {
+			depths.addTargets(d.finder.selectProbes(peers), probeDepth)
+		}
+	case roundCount > 0:
+		depths.addTargets(peers, forwardLimit)
+	}
+	depths.addTargets(d.selectCollectionTargets(poll, awaitedCount), 0)
+	return depths
+}
+
+// selectCollectionTargets returns the peers that a collection asks for their own answers, with up to awaitedCount voters that poll lacks.
+func (d *isolationDetector) selectCollectionTargets(poll witness.Poll, awaitedCount int) []topology.Member {
 	rackPeers, targets := d.gossip.peers.listPeers()
-	poll := d.buildPoll(collectionPeriod, nil)
 	// The origins and the witnesses are the smallest quorum.
 	voters := slices.DeleteFunc(slices.Concat(rackPeers, targets), func(peer topology.Member) bool {
 		return !peer.IsOrigin && !slices.Contains(poll.Newest.Voters.WitnessNames, peer.Name) || time.Since(d.gossip.merged.findAnswer(peer.Name).answeredAt) < gossipInterval
 	})
 	if poll.CheckQuorum() != nil {
-		voters = append(voters, samplePeers(d.gossip.listAwaitedPeers(poll), min(2*roundCount, maxVotersPerRound))...)
+		voters = append(voters, samplePeers(d.gossip.listAwaitedPeers(poll), awaitedCount)...)
 	}
 	if targets = slices.DeleteFunc(targets, func(peer topology.Member) bool { return peer.IsOrigin }); len(targets) >= smallFleetSize {
 		targets = samplePeers(targets, 1)
 	}
-	return listDistinct(append(targets, voters...))
+	return append(targets, voters...)
 }
 
 func (d *isolationDetector) requestAnswer(ctx context.Context, peer topology.Member, collectionDepth uint32) (hasAnswered bool) {
 	requestedAt := time.Now()
 	response := d.gossip.exchangeAnswers(ctx, peer, maxAnswerAge, collectionDepth)
-	if response != nil {
+	if d.finder.recordExchange(peer, response, requestedAt); response != nil {
 		d.gossip.merged.addAnswers(response, requestedAt, response.GetHasLostDisk())
 	}
 	return response != nil

@@ -48,23 +48,37 @@ func TestServerConfirmsASwitchThroughSeveralRelays(t *testing.T) {
 			var callCount atomic.Int64
 			detector := startRelayChain(t, 12, chain[:length], &callCount)
 			require.True(t, waitForPeerConfirmation(detector, new(peerConfirmation), 2*maxAnswerAge), "chain length %d", length)
-
-			detector.checkIsolation(false, false)
-			time.Sleep(2 * (maxCollectionDepth + 1) * gossipInterval)
-			callCount.Store(0)
-			time.Sleep(maxAnswerAge)
-			require.Zero(t, callCount.Load(), "the collection must end after the last request of the server")
+			requireEndOfCollection(t, detector, &callCount)
 		})
 	}
 }
 
+// requireEndOfCollection ends the pending switch of detector.
+func requireEndOfCollection(t *testing.T, detector *isolationDetector, callCount *atomic.Int64) {
+	t.Helper()
+	detector.checkIsolation(false, false)
+	time.Sleep(2 * (maxCollectionDepth + 1) * gossipInterval)
+	callCount.Store(0)
+	time.Sleep(maxAnswerAge)
+	require.Zero(t, callCount.Load(), "the collection must end after the last request of the server")
+}
+
 func TestServerOfALargeFleetConfirmsASwitchThroughTwoRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int64
+		detector := startRelayChain(t, smallFleetSize+1, []string{"r0:0", "r0:1", "r0:2"}, &callCount)
+		require.True(t, waitForPeerConfirmation(detector, new(peerConfirmation), 5*time.Minute))
+		requireEndOfCollection(t, detector, &callCount)
+	})
+}
+
+func TestServerConfirmsASwitchThroughFiveRelays(t *testing.T) {
 	var isConfirmed bool
 	synctest.Test(t, func(t *testing.T) {
-		detector := startRelayChain(t, smallFleetSize+1, []string{"r0:0", "r0:1", "r0:2"}, new(atomic.Int64))
+		detector := startRelayChain(t, 16, []string{"r0:0", "r0:1", "r0:2", "r0:3", "r0:4", "r0:5"}, new(atomic.Int64))
 		isConfirmed = waitForPeerConfirmation(detector, new(peerConfirmation), 5*time.Minute)
 	})
-	knownissue.ExpectFailure(t, "in a fleet of over 32 nodes, a server without hooks that is two relays from the voters activates no release", !isConfirmed)
+	knownissue.ExpectFailure(t, "a server without hooks that is five relays from the voters activates no release", !isConfirmed)
 }
 
 // countTimelyConfirmations gives each of names a pending switch in turn, and returns how many are confirmed within two minutes before
@@ -99,14 +113,11 @@ func countTimelyConfirmations(t *testing.T, names []string) (confirmedCount int)
 	return confirmedCount
 }
 
-// The peers of a round are random, so one server may find the relay, but not all 20.
 func TestLateServersOfALargeFleetFindTheOnlyRelayOfTheirSite(t *testing.T) {
 	require.Equal(t, 1, countTimelyConfirmations(t, []string{"r0:0"}), "the relay itself reaches a quorum")
 	var names []string
 	for index := range 20 {
 		names = append(names, fmt.Sprintf("r%d:%d", 1+index/5, index%5))
 	}
-	confirmedCount := countTimelyConfirmations(t, names)
-	t.Logf("%d of %d servers were confirmed before the first timeout", confirmedCount, len(names))
-	knownissue.ExpectFailure(t, "a server that finishes after the rest of its site waits minutes, since it seldom asks the only relay", confirmedCount < len(names))
+	require.Equal(t, len(names), countTimelyConfirmations(t, names))
 }
