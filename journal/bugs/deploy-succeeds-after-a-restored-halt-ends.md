@@ -8,6 +8,6 @@
 
 **Fix.** A success with `LacksHistory` is `in_progress` while an available server has yet to replace an earlier release. That also covers a false success that no halt has preceded, so a stored mark of the restored halt was rejected.
 
-**Cost.** A true success that emptied trackers have restored waits for such a server too, even one that cannot download, until it is cordoned. Meanwhile the release is a rollback target only if it runs on 75% of the observed servers.
+**Cost.** A true success that emptied trackers have restored waits for such a server too, even one that cannot download, until it is cordoned. Meanwhile the release is a rollback target only if it runs on half of the observed servers.
 
-**Test.** `TestEndOfARestoredHaltIsNoSuccessWhileServersArePending`.
+**Tests.** `TestEndOfARestoredHaltIsNoSuccessWhileServersArePending` and `TestPendingServersDiscreditARestoredSuccessOnlyIfTheyAreMostServers`.

@@ -11,6 +11,7 @@ import (
 
 // The shares of the observed servers on which a release must have run to be good; see Rollout.isGood.
 const (
+	minSucceededShare  = 0.5 // while Rollout.awaitsEarlierServers
 	minGoodShare       = 0.75
 	minHaltedGoodShare = 0.95
 )
@@ -43,7 +44,7 @@ func (r *Rollout) awaitsEarlierServers() bool {
 	return c.state.LacksHistory && slices.ContainsFunc(r.Servers, func(server *Node) bool {
 		entry, loadedPosition := c.state.GetEntry(server.Name), c.snapshot.Controller.Channels[c.channelName].LoadedPositions[server.Name]
 		runsEarlierRelease := server.ActiveRelease != "" && server.ActiveRelease != r.Release.Name
-		runsFirstHook := entry.Phase == rollout.PhaseGranted && !entry.IsExempt && loadedPosition.Compare(r.Release.Position) < 0
+		runsFirstHook := entry.Phase == rollout.PhaseGranted && !entry.IsExempt && !entry.IsRetry && loadedPosition.Compare(r.Release.Position) < 0
 		return (server.Phase == PhaseDownloading || server.Phase == PhaseActivating) && !server.IsDuplicate && (runsEarlierRelease || runsFirstHook)
 	})
 }
@@ -51,8 +52,9 @@ func (r *Rollout) awaitsEarlierServers() bool {
 // hasRestoredHalt reports whether emptied trackers have recorded a success without the servers whose failures halt the release.
 // A halt without a plan or a canary has no HaltingCount, so only the servers' results distinguish it from one that has followed a success.
 func (r *Rollout) hasRestoredHalt() bool {
-	state := r.controlled.state
-	return r.controlled.hasSucceeded() && r.HasHalt() && (state.HaltingCount > 0 || state.LacksHistory && !r.countResults().hasShare(minGoodShare))
+	state, plan := r.controlled.state, r.controlled.channel.GetPlan()
+	isToleratedByPlan := plan != nil && plan.ReleasePosition == state.Position && !r.IsHalted() // A silent server may suspend its rack.
+	return r.controlled.hasSucceeded() && r.HasHalt() && (state.HaltingCount > 0 || state.LacksHistory && !isToleratedByPlan && !r.countResults().hasShare(minGoodShare))
 }
 
 // IsHalted reports whether failures stop the activation in any rack until an operator's command.
@@ -157,7 +159,8 @@ func (r *Rollout) hasSucceededExceptOnCanaries() bool {
 
 // isGood reports whether the active release is fit as the target of a rollback. A few broken servers do not discredit it.
 func (r *Rollout) isGood() bool {
-	counts, hasSucceeded := r.countResults(), r.HasSucceeded() || r.repeatsGoodRollout
+	counts := r.countResults()
+	hasSucceeded := r.HasSucceeded() || r.repeatsGoodRollout || r.hasRecordedSuccess() && counts.hasShare(minSucceededShare)
 	switch {
 	case r.Plan != nil, r.silenceOutcome != "", counts.failed > counts.succeeded && (!r.repeatsGoodRollout || counts.failed > counts.succeeded+counts.pending):
 		return false

@@ -9,6 +9,7 @@ import (
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 func TestEndOfARestoredHaltIsNoSuccessWhileServersArePending(t *testing.T) {
@@ -48,5 +49,28 @@ func TestEndOfARestoredHaltIsNoSuccessWhileServersArePending(t *testing.T) {
 		}
 		state.LacksHistory = false
 		require.Equal(t, fleetstatus.OutcomeSucceeded, snapshot.DescribeRollout(record.DefaultChannel, v2).Outcome, name)
+	}
+}
+
+func TestRetryOfAToleratedFailureWithdrawsNoRestoredSuccess(t *testing.T) {
+	for name, isSilent := range map[string]bool{"running retry": false, "silent retry": true} {
+		snapshot := newFleetSnapshot(record.Channel{Active: v2, Plan: &record.Plan{ReleasePosition: v2.Position, MaxFailureCount: 2}}, "sssfl")
+		state, retried := fixture.EditRollout(snapshot, v2), &snapshot.Nodes[len(snapshot.Nodes)-1]
+		retry := rollout.Entry{Phase: rollout.PhaseGranted, Cause: "exit status 1", IsRetry: true}
+		if retried.IsReachable = !isSilent; isSilent {
+			retry.Presence, state.RackHalts = rollout.PresenceSilent, map[topology.Location]rollout.Halt{retried.Location: rollout.HaltSuspended}
+		}
+		state.Result, state.LacksHistory, state.Entries[retried.Name] = rollout.ResultSucceeded, true, retry
+		past := snapshot.DescribeRollout(record.DefaultChannel, v2).DescribeReplacement(v3)
+		require.Equal(t, []any{"succeeded", true}, []any{past.Outcome, past.IsGood}, name)
+	}
+}
+
+func TestPendingServersDiscreditARestoredSuccessOnlyIfTheyAreMostServers(t *testing.T) {
+	for states, isGood := range map[string]bool{"sssdd": true, "ssddd": false} {
+		snapshot := newFleetSnapshot(record.Channel{Active: v2}, states)
+		state := fixture.EditRollout(snapshot, v2)
+		state.Result, state.LacksHistory = rollout.ResultSucceeded, true
+		require.Equal(t, isGood, snapshot.DescribeRollout(record.DefaultChannel, v2).DescribeReplacement(v3).IsGood, states)
 	}
 }
