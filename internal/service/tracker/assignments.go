@@ -24,7 +24,9 @@ type channelAssignment struct {
 func (t *Tracker) publishAssignments(view consensus.ControllerView) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.logRolloutChanges(t.controller.saved.Log.State, view.Log.State)
+	if t.logRolloutChanges(t.controller.saved.Log.State, view.Log.State); t.controller.hasUnsavedSuccess(view.Log.State) {
+		t.observation.notifyChange() // selectShownState has withheld view.
+	}
 	t.controller.saved, t.controller.fleet = view, view.Log.State.ApplyRollbacks(view.Newest.GetState())
 	for _, open := range t.listSessions() {
 		t.updateAssignments(open)

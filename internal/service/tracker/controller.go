@@ -35,6 +35,8 @@ type controller struct {
 	// saved is the view of the last attempt to save the state. Sessions receive their assignments from it.
 	saved consensus.ControllerView
 	fleet record.State // of saved, with its rollbacks
+	// shown is the last result of selectShownState.
+	shown rollout.State
 	// servers is the last result of listControlledServers.
 	servers map[string][]rollout.Server
 	// relayedReports holds, by node name, the reports that the leader has from other members.

@@ -41,6 +41,36 @@ func (c *controller) encodeState(state rollout.State) *trackerpb.ControllerChang
 	return encoded
 }
 
+// selectShownState returns the state for a snapshot: current, unless it has a success that neither the disk nor the servers have yet.
+// A command would report that success, and a restart could then undo it.
+func (t *Tracker) selectShownState(current rollout.State) rollout.State {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch c := &t.controller; {
+	case !c.hasUnsavedSuccess(current):
+		c.shown = current
+	case c.shown.Version < c.saved.Log.State.Version || c.shown.Version >= current.Version: // Otherwise the snapshots would go back.
+		c.shown = c.saved.Log.State
+	}
+	return t.controller.shown
+}
+
+// hasUnsavedSuccess reports whether a rollout of current has succeeded since c.saved. It requires Tracker.mutex.
+func (c *controller) hasUnsavedSuccess(current rollout.State) bool {
+	if !c.saved.IsCurrent || current.Version <= c.saved.Log.State.Version {
+		return false
+	}
+	for name, channel := range current.Channels {
+		for _, after := range channel.Rollouts {
+			before := c.saved.Log.State.Channels[name].FindRollout(after.Position)
+			if after.Result == rollout.ResultSucceeded && (before == nil || before.Result != after.Result) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // loadControllerState must follow Tracker.loadState.
 func (t *Tracker) loadControllerState() (rollout.State, error) {
 	var file trackerpb.ControllerFile

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
 )
 
 func TestHungWriteDelaysTheAssignmentsOnlyOnce(t *testing.T) {
@@ -25,4 +29,21 @@ func TestHungWriteDelaysTheAssignmentsOnlyOnce(t *testing.T) {
 		writes.running.Wait()
 		require.Equal(t, []int{2, 1}, []int{writeCount, lateEndCount})
 	})
+}
+
+func TestSnapshotShowsASuccessOnlyAfterItsSave(t *testing.T) {
+	newView := func(version uint64, result rollout.Result) consensus.ControllerView {
+		channel := rollout.Channel{Rollouts: []*rollout.Rollout{{Position: record.Position{Generation: 1, Sequence: 1}, Result: result}}}
+		return consensus.ControllerView{IsCurrent: true, Log: rollout.Log{State: rollout.State{Version: version, Channels: map[string]rollout.Channel{record.DefaultChannel: channel}}}}
+	}
+	f, succeeded := newFixture(t), newView(3, rollout.ResultSucceeded)
+	f.publishAssignments(newView(1, rollout.ResultNone))
+	require.EqualValues(t, 1, f.selectShownState(succeeded.Log.State).Version)
+	require.EqualValues(t, 2, f.selectShownState(newView(2, rollout.ResultNone).Log.State).Version)
+	require.EqualValues(t, 2, f.selectShownState(succeeded.Log.State).Version, "a snapshot must not precede an earlier one")
+
+	f.observation.changed = make(chan struct{})
+	f.publishAssignments(succeeded)
+	require.Nil(t, f.observation.changed, "the watches need a new snapshot")
+	require.EqualValues(t, 4, f.selectShownState(newView(4, rollout.ResultSucceeded).Log.State).Version)
 }

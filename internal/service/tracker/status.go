@@ -55,8 +55,8 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 	}
 	snapshot.Envelope, snapshot.Changes = newest.GetEnvelope(), t.observation.changes.listChanges(t.ledger)
 	t.fillObservations(snapshot, probeNumber)
-	// This comes last, so that it is no older than the record and the reports.
-	snapshot.Controller = t.controller.encodeState(t.group.GetControllerView().Log.State)
+	// This comes last, so that it is no older than the record and the reports, except during the save of a success.
+	snapshot.Controller = t.controller.encodeState(t.selectShownState(t.group.GetControllerView().Log.State))
 	return snapshot
 }
 
