@@ -7,7 +7,8 @@
 **Cause.** Each read opens the file by its path. Only the last listing compared inodes, and it saw the first directory again.
 
 **Fix.** Each handle compares its inode number and change time with the listing. After a difference, the file is read a second time, so equal content still passes.
+That alone missed one switch between two reproducible SquashFS images, whose inode numbers and change times are equal. The comparison now includes the device.
 
-**Test.** `TestContentDecidesWhereALinkWasSwitchedAndSwitchedBack`.
+**Tests.** `TestContentDecidesWhereALinkWasSwitchedAndSwitchedBack`, `TestInodesOfTwoDevicesDiffer`.
 
 **Cost.** None for an unchanged source.

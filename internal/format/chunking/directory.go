@@ -286,7 +286,7 @@ func describeFile(relativePath string, info fs.FileInfo, storage storageTraits) 
 
 func getInodeVersion(info fs.FileInfo, storage storageKind) inodeVersion {
 	stat := info.Sys().(*syscall.Stat_t)
-	version := inodeVersion{changeTimeNanoseconds: stat.Ctim.Nano()}
+	version := inodeVersion{device: stat.Dev, changeTimeNanoseconds: stat.Ctim.Nano()}
 	if storage != storageMount { // FUSE and SMB may number an inode anew after the kernel has evicted it.
 		version.number = stat.Ino
 	}

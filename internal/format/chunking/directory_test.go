@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,6 +72,15 @@ func TestContentDecidesWhereALinkWasSwitchedAndSwitchedBack(t *testing.T) {
 		switchLink("v1")
 		require.ErrorIs(t, source.CheckUnchanged(t.Context()), expectedErr)
 	}
+}
+
+// Two reproducible images have equal inode numbers and change times.
+func TestInodesOfTwoDevicesDiffer(t *testing.T) {
+	info, err := os.Stat(t.TempDir())
+	require.NoError(t, err)
+	first := getInodeVersion(info, storageDisk)
+	info.Sys().(*syscall.Stat_t).Dev++
+	require.NotEqual(t, first, getInodeVersion(info, storageDisk))
 }
 
 // seekCountingTree counts the handles of a fileTree, and the reads that do not continue the last one.

@@ -89,7 +89,7 @@ type fileVersion struct {
 // inodeVersion reveals a write or a replacement that keeps the fileVersion. It also changes with
 // the owner, the mode and the link count, so only the content can tell whether the file has changed.
 type inodeVersion struct {
-	number                uint64
+	device, number        uint64
 	changeTimeNanoseconds int64
 }
 
