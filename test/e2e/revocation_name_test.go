@@ -55,6 +55,18 @@ func TestRevocationByNameCoversTheCertificatesOfAnotherOperatorDirectory(t *test
 	requireRevoked()
 }
 
+func TestRevocationByNameCoversARoleThatAnotherOperatorDirectoryHasIssued(t *testing.T) {
+	t.Parallel()
+	fleet, secondOperator := StartFleet(t, 0), filepath.Join(t.TempDir(), "operator")
+	fleet.MustRun("pause") // forms the tracker group
+	issueCredentials(t, fleet, "ci", "--viewer")
+	require.NoError(t, os.CopyFS(secondOperator, os.DirFS(fleet.OperatorCredentials)))
+	publisherCredentials := issueCredentials(t, fleet, "ci", "--publisher", "--channel", "default")
+	runWithCredentials(t, fleet, publisherCredentials, "status").RequireSuccess(t)
+	runWithCredentials(t, fleet, secondOperator, "certificate", "revoke", "ci").RequireSuccess(t)
+	runWithCredentials(t, fleet, publisherCredentials, "status").RequireFailure(t, 1)
+}
+
 func TestRevocationByNameRefusesATrackerWithAnUnlistedCertificate(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1)

@@ -161,9 +161,7 @@ func (o *Operator) addRevocations(next *record.State, authority *credentials.Aut
 		return err
 	}
 	for _, holder := range namedHolders {
-		if nameSerial := holder.WithUnrevokedName(slices.Concat(published, stored)).GetNameSerial(); nameSerial != "" {
-			serials = append(slices.Clip(serials), nameSerial)
-		}
+		serials = slices.Concat(serials, holder.ListNameSerialsToRevoke(slices.Concat(published, stored)))
 	}
 	requested := record.MergeNames(published, serials)
 	restored := slices.DeleteFunc(stored, func(serial string) bool {

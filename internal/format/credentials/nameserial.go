@@ -35,6 +35,21 @@ func (i Identity) WithUnrevokedName(revokedSerials []string) Identity {
 	return i
 }
 
+// ListNameSerialsToRevoke returns the name serials that revoke the holder of i, given revokedSerials.
+// A client may have received another role from another copy of the authority.
+func (i Identity) ListNameSerialsToRevoke(revokedSerials []string) (serials []string) {
+	roles := []Role{RolePublisher, RoleViewer, RoleDownloader}
+	if !slices.Contains(roles, i.Role) {
+		roles = []Role{i.Role}
+	}
+	for _, i.Role = range roles {
+		if serial := i.WithUnrevokedName(revokedSerials).GetNameSerial(); serial != "" {
+			serials = append(serials, serial)
+		}
+	}
+	return serials
+}
+
 // OmitNameSerials returns those of serials that belong to one certificate.
 func OmitNameSerials(serials []string) []string {
 	return slices.DeleteFunc(slices.Clone(serials), func(serial string) bool {
