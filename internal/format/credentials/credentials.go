@@ -142,6 +142,9 @@ func (c *Credentials) readIdentity() error {
 	if previous := c.keyPair; previous != nil && previous.identity.Role != identity.Role {
 		return fmt.Errorf("%s has the role %s, expected %s", IdentityFile, identity.Role, previous.identity.Role)
 	}
+	if previous := c.keyPair; previous != nil && identity.Role == RoleNode && identity.Name != "" && previous.identity.Name != "" && identity.Name != previous.identity.Name {
+		return fmt.Errorf("%s is that of node %q, expected %q", IdentityFile, identity.Name, previous.identity.Name)
+	}
 	if c.nodeName != "" && identity.CheckNodeName(c.nodeName) != nil {
 		return fmt.Errorf("%s is not valid for node %q", IdentityFile, c.nodeName)
 	}

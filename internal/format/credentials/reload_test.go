@@ -25,3 +25,17 @@ func TestRunningProcessIgnoresAnIdentityOfAnotherRole(t *testing.T) {
 		require.Equal(t, expected, running.GetIdentity(), subject.Role)
 	}
 }
+
+func TestRunningTrackerIgnoresTheIdentityOfAnotherNode(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, Init(directory))
+	authority, err := LoadAuthority(filepath.Join(directory, OperatorDirectory), "")
+	require.NoError(t, err)
+	running, err := Load(filepath.Join(directory, NodeDirectory))
+	require.NoError(t, err)
+	for _, name := range []string{"tracker-1", "server-1"} {
+		_, err := authority.ReplaceIdentity(filepath.Join(directory, NodeDirectory), Identity{Role: RoleNode, Name: name}, DefaultLifetime)
+		require.NoError(t, err)
+		require.Equal(t, "tracker-1", running.GetIdentity().Name)
+	}
+}
