@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +48,8 @@ type download struct {
 	document *content.Document
 	limiter  *rate.Limiter // in bytes; applies the fleet's caps
 	stop     func()
+	// sourcesByLocation also has former sources, whose sessions may continue. Only applySnapshot uses it.
+	sourcesByLocation map[topology.Location]topology.Member
 
 	snapshot        atomic.Pointer[fleetstatus.Snapshot] // nil until the first
 	offered         atomic.Pointer[record.Release]       // release, with the ID under which its pieces are requested
@@ -64,7 +68,8 @@ func startDownload(ctx context.Context, config Config, dialer *transport.Dialer,
 	self := topology.Member{Name: fmt.Sprintf("pull-%016x", rand.Uint64())} //nolint:gosec // The name is not a secret.
 	d := &download{
 		Config: config, release: release, dialer: dialer, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), snapshotChanged: wakeup.NewSignal(),
-		exchange: exchange.New(exchange.Config{Self: self, Dialer: dialer, Logger: config.Logger, IsDownloader: true}),
+		sourcesByLocation: map[topology.Location]topology.Member{},
+		exchange:          exchange.New(exchange.Config{Self: self, Dialer: dialer, Logger: config.Logger, IsDownloader: true}),
 	}
 	d.offered.Store(release)
 	d.sources.Store(new([]topology.Member))
@@ -122,11 +127,22 @@ func (d *download) updateSources(ctx context.Context) {
 			d.stallCount.Add(1)
 			d.isStalled.Store(true)
 		}
-		sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, int(d.stallCount.Load()))
-		d.limiter.SetLimit(cmp.Or(rate.Limit(findLowestCap(snapshot.State.Limits, sources, d.Location))/8, rate.Inf))
-		d.exchange.SetFleet(topology.NewFleet(sources, nil))
-		d.sources.Store(&sources)
+		d.exchange.SetFleet(topology.NewFleet(d.applySnapshot(snapshot), nil))
 	}
+}
+
+// applySnapshot stores and returns the sources, and applies their cap. A source that the trackers have lost stays until a stall.
+func (d *download) applySnapshot(snapshot *fleetstatus.Snapshot) []topology.Member {
+	sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, int(d.stallCount.Load()))
+	if !d.isStalled.Load() {
+		sources = append(sources, listUnreachableSources(*d.sources.Load(), snapshot.Nodes)...)
+	}
+	for _, source := range sources {
+		d.sourcesByLocation[source.Location] = source
+	}
+	d.limiter.SetLimit(cmp.Or(rate.Limit(findLowestCap(snapshot.State.Limits, slices.Collect(maps.Values(d.sourcesByLocation)), d.Location))/8, rate.Inf))
+	d.sources.Store(&sources)
+	return sources
 }
 
 func (d *download) recordError(ctx context.Context, err error) {

@@ -7,6 +7,7 @@ import (
 	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
@@ -75,4 +76,27 @@ func TestRepublishedContentIsRequestedUnderTheIDOfItsHolder(t *testing.T) {
 	offered := selectOfferedRelease(requested, []replica.Holding{republished})
 	require.Equal(t, republished.GetID(), offered.GetID())
 	require.Equal(t, &record.Release{Name: "v1", ManifestDigest: requested.ManifestDigest, DraftDigest: republished.DraftDigest}, offered, "only the ID changes")
+}
+
+func TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap(t *testing.T) {
+	d := &download{
+		Config:  Config{Location: topology.Location{Site: "ams", Rack: "r2"}},
+		release: &record.Release{ManifestDigest: manifest.Digest{1}}, limiter: rate.NewLimiter(rate.Inf, 1), sourcesByLocation: map[topology.Location]topology.Member{},
+	}
+	d.sources.Store(new([]topology.Member))
+	holder := topology.Member{Name: "holder", Location: topology.Location{Site: "ams", Rack: "r1"}}
+	snapshot := &fleetstatus.Snapshot{Nodes: []fleetstatus.NodeStatus{{Member: holder, Report: fleetstatus.Report{HeldDigests: []manifest.Digest{{1}}}}}}
+	snapshot.State.Limits.RackIngressBitsPerSecond = 800
+	for _, isReachable := range []bool{true, false, false} {
+		snapshot.Nodes[0].IsReachable = isReachable
+		require.Equal(t, []topology.Member{holder}, d.applySnapshot(snapshot))
+	}
+	d.isStalled.Store(true)
+	require.Empty(t, d.applySnapshot(snapshot))
+	require.InDelta(t, 100, float64(d.limiter.Limit()), 0)
+
+	rackPeer := topology.Member{Name: "rack-peer", Location: d.Location}
+	snapshot.Nodes = append(snapshot.Nodes, fleetstatus.NodeStatus{Member: rackPeer, IsReachable: true, Report: snapshot.Nodes[0].Report})
+	require.Equal(t, []topology.Member{rackPeer}, d.applySnapshot(snapshot))
+	require.InDelta(t, 100, float64(d.limiter.Limit()), 0, "the session with the first holder may continue")
 }

@@ -40,6 +40,15 @@ func selectSources(nodes []fleetstatus.NodeStatus, digest manifest.Digest, locat
 	})
 }
 
+// listUnreachableSources returns those of sources that the trackers do not reach. This machine may still reach them.
+func listUnreachableSources(sources []topology.Member, nodes []fleetstatus.NodeStatus) []topology.Member {
+	isReachable := make(map[string]bool, len(nodes))
+	for index := range nodes {
+		isReachable[nodes[index].Name] = isReachable[nodes[index].Name] || nodes[index].IsReachable
+	}
+	return slices.DeleteFunc(slices.Clone(sources), func(source topology.Member) bool { return isReachable[source.Name] })
+}
+
 // selectNextSource returns a random one of the origins, or of the servers, among sources with the lowest of requestCounts, which it increments.
 func selectNextSource(sources []topology.Member, isOrigin bool, requestCounts map[string]int) (source topology.Member, isFound bool) {
 	sources = slices.DeleteFunc(slices.Clone(sources), func(source topology.Member) bool { return source.IsOrigin != isOrigin })

@@ -1,0 +1,13 @@
+# `pull` lost its cap or its holders when its sources changed
+
+**Found by.** A tester, which is a model. `57610f4` has it too.
+
+**How it showed.** When the tracker lost the nodes, a pull ran at the link's full rate, or stalled beside working holders. When a holder started in its own rack, the other rack sent 125 MB in 7 s under a cap of 2 MB/s.
+
+**Cause.** The cap followed the selected sources, but sessions outlast that selection. The selection dropped each holder that the trackers did not reach.
+
+**Fix.** The cap covers every location that has been a source. A source that the trackers have lost stays until a stall. A first attempt kept the cap only while there was no source, and missed the second case.
+
+**Test.** `TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap`.
+
+**Cost.** A pull that has used another rack stays capped when a holder appears in its own.
