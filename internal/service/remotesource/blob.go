@@ -37,6 +37,7 @@ type blob struct {
 	// expectsRedirect is set if url has last led to a server that accepts Range.
 	expectsRedirect atomic.Bool
 	resolveMutex    sync.Mutex
+	renewalTime     time.Time // of renewTarget; guarded by resolveMutex
 	headerTimer     headerTimer
 	// needsCopy is set once the bytes before a range have not arrived within bodyTimeout.
 	needsCopy atomic.Bool
@@ -96,29 +97,52 @@ func (b *blob) requestFromTarget(ctx context.Context, target *url.URL, offset in
 		body, err = b.selectRange(response, offset, size)
 	}
 	temporary := findTemporaryError(err)
-	if body != nil || ctx.Err() != nil || temporary != nil && (temporary.retryDelay > 0 || time.Since(b.client.getProgressTime()) < bodyTimeout) {
+	if temporary != nil && temporary.retryDelay == 0 && ctx.Err() == nil && time.Since(b.client.getProgressTime()) >= bodyTimeout {
+		b.renewTarget(ctx)
+	}
+	if body != nil || ctx.Err() != nil || temporary != nil {
 		return body, err
 	}
 	b.redirectTarget.CompareAndSwap(target, nil)
 	return nil, nil //nolint:nilnil // see above
 }
 
+// renewTarget asks url for another redirectTarget during an outage, at most once in bodyTimeout. After a failure, the present one stays.
+func (b *blob) renewTarget(ctx context.Context) {
+	b.resolveMutex.Lock()
+	defer b.resolveMutex.Unlock()
+	if time.Since(b.renewalTime) >= bodyTimeout {
+		_ = b.requestTargetLocked(ctx) // The caller reports the failure of the present target.
+		b.renewalTime = time.Now()
+	}
+}
+
 // resolveTarget sets redirectTarget, if that is nil and expectsRedirect is set, and returns it.
-// It sends no Range, since a hub then signs a target for only that range.
 func (b *blob) resolveTarget(ctx context.Context) (*url.URL, error) {
 	b.resolveMutex.Lock()
 	defer b.resolveMutex.Unlock()
 	if b.redirectTarget.Load() == nil && b.expectsRedirect.Load() {
-		response, err := b.sendGet(ctx, b.url, "")
-		if err != nil {
+		if err := b.requestTargetLocked(ctx); err != nil {
 			return nil, err
-		}
-		response.Body.Close()
-		if b.expectsRedirect.Store(response.Request.Response != nil); response.Request.Response != nil {
-			b.redirectTarget.Store(response.Request.URL)
 		}
 	}
 	return b.redirectTarget.Load(), nil
+}
+
+// requestTargetLocked sets redirectTarget to where url leads now. It sends no Range, since a hub then signs a target for only that range.
+func (b *blob) requestTargetLocked(ctx context.Context) error {
+	response, err := b.sendGet(ctx, b.url, "")
+	if err != nil {
+		return err
+	}
+	response.Body.Close()
+	var target *url.URL
+	if response.Request.Response != nil {
+		target = response.Request.URL
+	}
+	b.expectsRedirect.Store(target != nil)
+	b.redirectTarget.Store(target)
+	return nil
 }
 
 // sendGet is httpClient.sendGet with the limit of headerTimer.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,37 @@ func TestHubThatSignsARangeIsAskedTwiceForAFile(t *testing.T) {
 	})
 	requireFiles(t, hubSource, Options{}, contents)
 	require.EqualValues(t, 2, resolveCount.Load())
+}
+
+func TestOutageOfARedirectTargetCostsOneRequestInEachBodyTimeout(t *testing.T) {
+	t.Parallel()
+	var resolveCount atomic.Int64
+	var targetPath atomic.Value
+	targetPath.Store("/failing")
+	origin := &url.URL{Scheme: "http", Host: startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/resolve":
+			resolveCount.Add(1)
+			http.Redirect(writer, request, targetPath.Load().(string), http.StatusFound)
+		case "/failing":
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			serveWeights(writer, request)
+		}
+	}, nil)}
+	content := &blob{client: newHTTPClient(origin), url: &url.URL{Scheme: "http", Host: origin.Host, Path: "/resolve"}, size: int64(len(testWeights))}
+	content.redirectTarget.Store(&url.URL{Scheme: "http", Host: origin.Host, Path: "/failing"})
+	content.expectsRedirect.Store(true)
+	startTime := time.Now()
+	for range 20 {
+		_, err := content.requestRange(t.Context(), 0, 1)
+		require.NotNil(t, findTemporaryError(err))
+	}
+	require.LessOrEqual(t, resolveCount.Load(), 1+int64(time.Since(startTime)/bodyTimeout))
+
+	targetPath.Store("/working")
+	content.renewalTime = time.Time{}
+	require.NoError(t, content.readRange(t.Context(), 0, make([]byte, 1)))
 }
 
 func TestDelayOfAHubOrATokenEndpointIsObeyed(t *testing.T) {
