@@ -46,9 +46,9 @@ func (s *Service) copyEntries(ctx context.Context) (hasReachedMajority bool) {
 	}
 	s.updateCheckpoint(savedCheckpoints)
 	ownIndex := slices.IndexFunc(members, func(member consensus.Member) bool { return member.IsSelf })
-	s.isSender.Store(ownIndex >= 0 && !slices.ContainsFunc(pages[:ownIndex], func(page Page) bool { return page.HasWebhook }))
 	s.hasReachedMembers.Store(len(members) > 0 && cmp.Or(errs...) == nil)
 	s.isCutOff.Store(isCutOff(members, errs))
+	s.isSender.Store(ownIndex >= 0 && !s.isCutOff.Load() && !slices.ContainsFunc(pages[:ownIndex], func(page Page) bool { return page.HasWebhook }))
 	s.log.deliveryRequests.Notify()
 	return ownIndex >= 0 && !s.isCutOff.Load()
 }

@@ -39,7 +39,7 @@ type Service struct {
 	startedAt time.Time
 	// checkpoint is the result of GetCheckpoint.
 	checkpoint atomic.Int64
-	// isSender is set while no member that precedes this one answers with Page.HasWebhook.
+	// isSender is set while no member that precedes this one answers with Page.HasWebhook, unless isCutOff is set: its log may then lack events.
 	isSender atomic.Bool
 	// failingSince is the start of the first failed delivery since the last successful one, or nil.
 	failingSince atomic.Pointer[time.Time]
