@@ -89,7 +89,7 @@ func (r *rollout) update(current *step) (isChanged bool) {
 	if state.IsBusy = report.State == StateInProgress; state.IsBusy {
 		state.Cause, state.CauseDetail = state.findBottleneck(current, view, counts)
 		report.EndedAt = time.Time{}
-	} else if report.State != previousState || report.DoneCount != previousDoneCount {
+	} else if report.State != previousState || report.DoneCount > previousDoneCount {
 		report.EndedAt = current.now
 	}
 	isChanged = wasBusy || state.IsBusy || report.State != previousState || report.DoneCount != previousDoneCount

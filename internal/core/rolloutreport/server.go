@@ -69,7 +69,8 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 	if p.IsReopening = node.VerifiedBytes == 0 && p.VerifiedBytes > 0; !p.IsReopening {
 		p.VerifiedBytes = node.VerifiedBytes
 	}
-	p.IsDone = (!p.ActivatedAt.IsZero() || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed
+	isCordonedAfterStaging := p.IsDone && node.IsCordoned && current.role == fleetstatus.RoleStaged
+	p.IsDone = (!p.ActivatedAt.IsZero() || isCordonedAfterStaging || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed
 	switch {
 	case p.HasFailed && node.HookState == fleetstatus.HookFailed:
 		p.Reason = cmp.Or(node.Delay, node.Reason)
