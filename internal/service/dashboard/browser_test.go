@@ -143,6 +143,24 @@ func TestBrowserKeepsSelectionFocusAndInputAcrossUpdates(t *testing.T) {
 	tab.waitForText(`Servers 1 of 2`)
 }
 
+func TestBrowserKeepsTheChannelListOpenAcrossUpdates(t *testing.T) {
+	tab := startBrowser(t)
+	buildSnapshot := func(channelCount int) *fleetstatus.Snapshot {
+		snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", runsV1))
+		for index := 1; index < channelCount; index++ {
+			snapshot.State.Channels[fmt.Sprint("channel-", index)] = record.Channel{Active: v1}
+		}
+		return snapshot
+	}
+	source := newMockSource(buildSnapshot(14))
+	tab.runSteps(chromedp.Navigate(serveSource(t, source)))
+	tab.waitForText(`All 14 channels`)
+	require.Equal(t, "true", tab.evaluateText(`(document.querySelector("summary").click(), document.querySelector("details").open)`))
+	source.setSnapshot(buildSnapshot(15))
+	tab.waitForText(`All 15 channels`)
+	require.Equal(t, "true", tab.evaluateText(`document.querySelector("details").open`))
+}
+
 // serveBehindProxy returns the URL of a reverse proxy that serves dashboardURL under a path prefix.
 func serveBehindProxy(t *testing.T, dashboardURL string) string {
 	t.Helper()

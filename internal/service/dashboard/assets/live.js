@@ -53,7 +53,8 @@ function updateNode(current, next, selectedRange) {
  */
 function updateAttributes(current, next) {
   for (const name of current.getAttributeNames()) {
-    if (!next.hasAttribute(name)) {
+    // The browser sets "open" when the user expands a <details>.
+    if (!next.hasAttribute(name) && name !== "open") {
       current.removeAttribute(name);
     }
   }
