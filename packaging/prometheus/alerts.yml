@@ -27,7 +27,9 @@ groups:
           summary: Tracker {{ $labels.instance }} is down.
 
       - alert: RackswarmNoOrigin
-        expr: max(rackswarm_fleet_ready_origins) == 0
+        expr: |
+          (max(rackswarm_fleet_ready_origins and on (job, instance) rackswarm_tracker_can_commit == 1)
+            or max(rackswarm_fleet_ready_origins)) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -39,7 +41,7 @@ groups:
             or max by (channel, site, rack) (rackswarm_fleet_missing_bytes) > 0)
           and max by (channel, site, rack) (changes(rackswarm_fleet_missing_bytes[10m])) == 0
           unless max by (channel, site, rack) (rackswarm_fleet_queued_servers) > 0
-          unless on () max(rackswarm_fleet_paused) == 1
+          unless on () (max(rackswarm_fleet_paused and on (job, instance) rackswarm_tracker_can_commit == 1) or max(rackswarm_fleet_paused)) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -137,7 +139,9 @@ groups:
           summary: Two live nodes have the same name.
 
       - alert: RackswarmPaused
-        expr: max(rackswarm_fleet_paused) == 1
+        expr: |
+          (max(rackswarm_fleet_paused and on (job, instance) rackswarm_tracker_can_commit == 1)
+            or max(rackswarm_fleet_paused)) == 1
         for: 6h
         labels: {severity: warning}
         annotations:

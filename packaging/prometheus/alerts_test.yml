@@ -197,3 +197,29 @@ tests:
               summary: A server has failed its hook or its health check, or went silent during its activation. rackswarm status names it.
       - eval_time: 20m
         alertname: RackswarmChannelStalled
+
+  - name: a partitioned tracker hides no missing origin and no stall, and reports no pause that has ended
+    interval: 1m
+    input_series:
+      - {series: 'rackswarm_tracker_can_commit{instance="a"}', values: 1x400}
+      - {series: 'rackswarm_tracker_can_commit{instance="b"}', values: 0x400}
+      - {series: 'rackswarm_fleet_ready_origins{instance="a"}', values: 0x400}
+      - {series: 'rackswarm_fleet_ready_origins{instance="b"}', values: 1x400}
+      - {series: 'rackswarm_fleet_paused{instance="a"}', values: 0x400}
+      - {series: 'rackswarm_fleet_paused{instance="b"}', values: 1x400}
+      - {series: 'rackswarm_fleet_missing_bytes{instance="a",site="ams",rack="r1"}', values: 100x400}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: RackswarmNoOrigin
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: No origin is ready, so publish fails.
+      - eval_time: 20m
+        alertname: RackswarmRolloutStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, site: ams, rack: r1}
+            exp_annotations:
+              summary: Rack ams/r1 makes no progress. rackswarm status gives the reason.
+      - eval_time: 390m
+        alertname: RackswarmPaused
