@@ -27,7 +27,8 @@ share=$root/usr/share
 
 CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath \
 	-ldflags "-s -w -X rackswarm/internal/command/cli.version=$version" -o "$root/usr/bin/rackswarm" ./cmd/rackswarm
-install -Dm644 -t "$root/etc/rackswarm" packaging/rackswarm.toml
+install -Dm644 -t "$root/etc/rackswarm" packaging/rackswarm.toml # only in the tarball
+install -Dm644 -t "$share/rackswarm" packaging/rackswarm.toml
 install -Dm644 -t "$root/usr/lib/systemd/system" packaging/systemd/*.service
 install -Dm644 packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/rackswarm.conf"
 install -Dm755 -t "$share/rackswarm/hooks" packaging/hooks/{reload-triton,restart-service}

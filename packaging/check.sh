@@ -21,7 +21,11 @@ lintian --fail-on error dist/*.deb
 dpkg-deb --extract dist/*.deb deb
 mkdir tarball
 tar --extract --file dist/*.tar.gz --directory tarball --strip-components 1
-diff --recursive deb tarball
+diff --recursive deb/usr tarball/usr
+diff deb/usr/share/rackswarm/rackswarm.toml tarball/etc/rackswarm/rackswarm.toml
+# An edited conffile would stop an unattended upgrade at a prompt.
+dpkg-deb --control dist/*.deb control
+[[ -z $(cat control/conffiles 2>/dev/null) ]]
 [[ $(deb/usr/bin/rackswarm --version) == "rackswarm 1.2.3" ]]
 
 # systemd-analyze checks that ExecStart exists, and exits with 0 after most warnings.

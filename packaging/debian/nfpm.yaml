@@ -18,9 +18,9 @@ contents:
   - src: root/usr
     dst: /usr
     type: tree
-  - src: root/etc/rackswarm/rackswarm.toml
-    dst: /etc/rackswarm/rackswarm.toml
-    type: config|noreplace
+  - dst: /etc/rackswarm
+    type: dir
 scripts:
   postinstall: debian/postinst
   preremove: debian/prerm
+  postremove: debian/postrm
