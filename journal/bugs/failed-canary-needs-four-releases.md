@@ -13,3 +13,10 @@
 **Test.** `TestFailedCanaryNeedsRoomForOnlyThreeReleases`.
 
 **Last copy.** The canary evicts the active release only if [another node confirms a copy](servers-evicted-last-copies.md) (`TestPendingSwitchDisplacesTheOldestReleaseUnlessThatIsActive`).
+
+**Attempts to pin the active release.** Both make the expected failure `TestFailedCanaryPinsTheActiveReleaseBesideAStagedFix` pass, both fail `TestFailedCanaryNeedsRoomForOnlyThreeReleases`, and neither was kept. They were tried only in unit tests.
+
+- Pinning all four restores the bug above: the fix never fits.
+- Unpinning the last good release deletes the one that the service may still run after the failed hook, and the target of a revert. A running service would also keep its blocks allocated.
+
+The only other candidate is the failed release, which `current` names.
