@@ -11,3 +11,8 @@
 **Cost.** 64 KiB more for each such file on Btrfs.
 
 **Tests.** `TestWriteFileWithReserveSucceedsRepeatedlyOnAFullBtrfs`.
+
+**Still open.** A second tester showed the same on real processes once small files had also used up the metadata space, which the swap of the spares needs. The expected failure `TestCleanExitThatAFullDiskCannotStoreIsNoCrash` shows the cause. Two fixes were rejected by reading, and neither was tried:
+
+- The write could delete `metadata-reserve`. Another writer would take that space, which the switch of a rollback needs.
+- The controller could ignore the crash of a server that follows a clean exit. That would also hide a real crash of an earlier process that no tracker has heard of, unless the report said which process has crashed.
