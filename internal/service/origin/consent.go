@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,15 +13,27 @@ import (
 	"time"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/service/replica"
 	"rackswarm/internal/support/durable"
 	"rackswarm/internal/support/wakeup"
 )
 
 const (
-	// consentFileName is the state file with the concatenated consentedDigests. Damage can only drop a consent, so it has no checksum.
+	// consentFileName is the state file with the concatenated consentKeys. Damage can only drop a consent, so it has no checksum.
 	consentFileName     = "eviction-consents"
 	consentSaveInterval = time.Second
 )
+
+// computeConsentKey identifies one commit in one channel, so that no later publication of that content inherits a consent.
+func computeConsentKey(holding replica.Holding) manifest.Digest {
+	return manifest.ComputeDigest(fmt.Appendf(nil, "%s %s %x", holding.Channel, holding.Position, holding.ManifestDigest[:]))
+}
+
+// isEvictedWithConsent implements replica.Config.IsEvictedWithConsent.
+func (o *Origin) isEvictedWithConsent(holding replica.Holding) bool {
+	_, isPresent := o.consentKeys.Load(computeConsentKey(holding))
+	return isPresent
+}
 
 func (o *Origin) getConsentPath() string {
 	return filepath.Join(o.config.StateDirectory, consentFileName)
@@ -34,7 +47,7 @@ type consentFile struct {
 	hasFailed bool
 }
 
-// loadConsents adds the stored consents to consentedDigests.
+// loadConsents adds the stored consents to consentKeys.
 func (o *Origin) loadConsents() {
 	stored, err := os.ReadFile(o.getConsentPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -42,7 +55,7 @@ func (o *Origin) loadConsents() {
 	}
 	for digest := range slices.Chunk(stored, len(manifest.Digest{})) {
 		if len(digest) == len(manifest.Digest{}) {
-			o.consentedDigests.Store(manifest.Digest(digest), true)
+			o.consentKeys.Store(manifest.Digest(digest), true)
 		}
 	}
 	o.consentFile.content = stored
@@ -52,7 +65,9 @@ func (o *Origin) loadConsents() {
 // prevent the eviction, since the file may need the space that it frees.
 func (o *Origin) beginConsentedEviction(manifestDigest manifest.Digest) (endEviction func()) {
 	o.consentFile.mutex.Lock()
-	o.consentedDigests.Store(manifestDigest, true)
+	for _, holding := range o.listRetainedCopies(manifestDigest) {
+		o.consentKeys.Store(computeConsentKey(holding), true)
+	}
 	o.saveConsentsLocked()
 	return func() {
 		defer o.consentFile.mutex.Unlock()
@@ -70,10 +85,10 @@ func (o *Origin) runConsentSaves(ctx context.Context) {
 	}
 }
 
-// saveConsentsLocked replaces the file if it differs from consentedDigests.
+// saveConsentsLocked replaces the file if it differs from consentKeys.
 func (o *Origin) saveConsentsLocked() {
 	var digests [][]byte
-	for key := range o.consentedDigests.Range {
+	for key := range o.consentKeys.Range {
 		digest := key.(manifest.Digest)
 		digests = append(digests, digest[:])
 	}

@@ -47,11 +47,6 @@ func (t *shortageTable) isLasting(manifestDigest manifest.Digest) bool {
 	return recorded.lastTime.Sub(recorded.firstTime) >= minShortageDuration
 }
 
-func (o *Origin) isEvictedWithConsent(manifestDigest manifest.Digest) bool {
-	_, isPresent := o.consentedDigests.Load(manifestDigest)
-	return isPresent
-}
-
 // forgetDeletions ends the consents and the deletedDigests of the releases that are complete again, or no longer retained.
 func (o *Origin) forgetDeletions() {
 	if !o.plan.Load().IsCaughtUp {
@@ -61,15 +56,18 @@ func (o *Origin) forgetDeletions() {
 		return // A slow disk must not delay the leases. The next round repeats the call.
 	}
 	defer o.consentFile.mutex.Unlock()
-	for _, digests := range []*sync.Map{&o.consentedDigests, &o.deletedDigests} {
-		for key := range digests.Range {
-			digest := key.(manifest.Digest)
-			isRetained := func(retained replica.Holding) bool { return retained.ManifestDigest == digest }
-			if o.isComplete(digest) || !slices.ContainsFunc(o.plan.Load().ListRetained(), isRetained) {
-				digests.Delete(digest)
+	retained := o.plan.Load().ListRetained()
+	forgetKeys := func(keys *sync.Map, computeKey func(replica.Holding) manifest.Digest) {
+		for key := range keys.Range {
+			if !slices.ContainsFunc(retained, func(holding replica.Holding) bool {
+				return key == computeKey(holding) && !o.isComplete(holding.ManifestDigest)
+			}) {
+				keys.Delete(key)
 			}
 		}
 	}
+	forgetKeys(&o.consentKeys, computeConsentKey)
+	forgetKeys(&o.deletedDigests, func(holding replica.Holding) manifest.Digest { return holding.ManifestDigest })
 }
 
 // expectsRefill implements replica.Config.ExpectsRefill. It also selects the leased releases, since servers rely only on leased copies of those.

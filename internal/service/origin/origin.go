@@ -65,9 +65,9 @@ type Origin struct {
 	// deletions is notified after each deletion from the store.
 	deletions wakeup.Signal
 	shortages shortageTable
-	// consentedDigests has the manifest digests of the releases that were evicted with an operator's consent, until their refill.
-	consentedDigests sync.Map
-	consentFile      consentFile
+	// consentKeys has the computeConsentKey of the holdings that were evicted with an operator's consent, until their refill.
+	consentKeys sync.Map
+	consentFile consentFile
 	// deletedDigests has the manifest digests of the retained releases that this process has deleted, until their refill.
 	deletedDigests sync.Map
 	requesterID    uint64                // of the origin's leases

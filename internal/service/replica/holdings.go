@@ -36,7 +36,7 @@ type Holding struct {
 	// IsLasting is set if it stays retained once the node has switched to the releases of the record at RecordPosition.
 	IsLasting      bool
 	RecordPosition record.Position
-	// IsEvictedWithConsent is the result of Config.IsEvictedWithConsent.
+	// IsEvictedWithConsent is set if Config.IsEvictedWithConsent holds for each retained release of Channel with this manifest.
 	IsEvictedWithConsent bool
 	// IsUnchecked is set if Config.ListUnchecked has the release.
 	IsUnchecked bool
@@ -172,7 +172,8 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, markedDigest
 		isComplete[digest] = true
 	}
 	hasDigest, hasUnusableDisk := len(request.GetManifestDigest()) > 0, p.config.HasUnusableDisk != nil && p.config.HasUnusableDisk()
-	holdings := p.ListRetained()
+	retained := p.ListRetained()
+	holdings := slices.Clip(retained)
 	if !request.GetOmitsManifest() {
 		// A download needs an ID under which the node offers the pieces, also of a staged release or a delta base.
 		for _, entry := range p.listKept(request.GetManifestDigest()) {
@@ -192,7 +193,7 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, markedDigest
 			IsAtRisk: hasUnusableDisk || slices.Contains(markedDigests, holding.ManifestDigest), IsNeeded: holding.isNeeded,
 			Channel: holding.Channel, Release: record.EncodeRelease(&holding.Release), IsOnlyStaged: holding.isOnlyStaged, IsOnlyLeased: holding.IsOnlyLeased,
 			IsComplete: isComplete[holding.ManifestDigest], IsLasting: holding.IsLasting, IsUnchecked: slices.Contains(uncheckedDigests, holding.ManifestDigest),
-			IsEvictedWithConsent: p.config.IsEvictedWithConsent != nil && p.config.IsEvictedWithConsent(holding.ManifestDigest),
+			IsEvictedWithConsent: p.hasConsent(holding, retained),
 		})
 	}
 	for _, release := range p.listKept(request.GetManifestDigest()) {
@@ -225,6 +226,13 @@ func (l releaseList) markDeleted(manifestDigest manifest.Digest) releaseList {
 		l[index].wasComplete = l[index].wasComplete && l[index].ManifestDigest != manifestDigest
 	}
 	return l
+}
+
+// hasConsent returns the Holding.IsEvictedWithConsent of holding. retained is the result of ListRetained.
+func (p *Plan) hasConsent(holding Holding, retained []Holding) bool {
+	return p.config.IsEvictedWithConsent != nil && p.config.IsEvictedWithConsent(holding) && !slices.ContainsFunc(retained, func(other Holding) bool {
+		return other.Channel == holding.Channel && other.ManifestDigest == holding.ManifestDigest && !p.config.IsEvictedWithConsent(other)
+	})
 }
 
 // ListRetained returns the committed releases with Channel.RetainedIDs, newest first, without Holding.IsComplete.

@@ -76,8 +76,8 @@ type Config struct {
 	VerifyStored func(ctx context.Context, manifestDigest manifest.Digest) bool
 	// ForwardReread, which may be nil, is RequestReread for the node called nodeName.
 	ForwardReread func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
-	// IsEvictedWithConsent, which may be nil, reports whether --allow-eviction has deleted the release with manifestDigest.
-	IsEvictedWithConsent func(manifestDigest manifest.Digest) bool
+	// IsEvictedWithConsent, which may be nil, reports whether --allow-eviction has deleted the content of holding since its commit.
+	IsEvictedWithConsent func(holding Holding) bool
 	// ExpectsRefill, which is nil on a server, returns replicapb.Holding.IsNeeded for the release with manifestDigest.
 	ExpectsRefill func(manifestDigest manifest.Digest) bool
 	// ListUnchecked, which may be nil, returns the manifest digests of the stored releases that the node has yet to open or hash.
