@@ -5,7 +5,8 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A second origin refused `--allow-eviction` despite room | Its copy of the first variant counted as used and as needed. | The earlier variants that it has count as available. | `TestSecondOriginCountsItsCopyOfAnEarlierVariantOnce` |
-| The same after a killed publication had lapsed | The objection from before the lapse was cached. | Only a consent is cached. | `TestVariantsEvictOnceAKilledPublicationHasLapsed` |
+| An origin without room for all variants received the consent | Its partial copy of the first variant counted as evictable, and again as uploaded. | The command names the earlier variants, and the origin counts their space once. An origin of an earlier version omits it. | `TestSpaceOfANamedUploadIsAvailableOnce` |
+| A refusal of `--allow-eviction` despite room, after a killed publication had lapsed | The objection from before the lapse was cached. | Only a consent is cached. | `TestVariantsEvictOnceAKilledPublicationHasLapsed` |
 | The same for variants that reuse a plan's fallback | The fallback and earlier canaries counted as evictable. | They count as pinned, as on the origin. | `TestVariantsThatReuseTheFallbackOfAPlanEvict` |
 | The first variant evicted last copies, and the second was refused | Each upload pins the bases of the later variants. | Each variant must fit with the earlier ones and those bases. | `TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease` |
 | The same with a `--base` older than the eight recent releases | The check fetched only the manifests that the record lists. | It fetches those of the base too. | `TestLaterBasesCountBeyondTheRecentReleases` |

@@ -7,10 +7,11 @@
 **Cause.** Each variant went to the first origin with room for it alone. An origin evicts with the consent only for an upload, and received the other variant as a committed release.
 
 **Fix.** With `--allow-eviction`, the first variant starts at the first origin that has room for all of them after evictions, and each other at the origin that has taken the previous one.
+A later tester restarted that origin between two variants, and they were split again. So before the commit, each variant that went elsewhere is uploaded to the last origin that had room for all.
 
-**Rejected.** By reasoning: uploading the earlier variants again to the origin of the last. That origin may have evicted their bases by then.
+**Rejected.** By reasoning: that second upload without the selection. The origin may have evicted the bases of the earlier variants by then.
 
 **Cost and limits.** With several origins, one more connection and measurement for each that is asked; an unreachable one adds up to 5 s. The selected origin may evict for a variant that would have fitted on another.
-The selection reserves nothing, so the variants are still split if other writes take that space during the upload. The other origin then needs free space, or a lower `--retain-releases`, as for any release that was uploaded elsewhere.
+A variant can be uploaded twice. If the origin is down at the end, or refuses, the commit does not wait for it. It then needs free space, or a lower `--retain-releases`, as for any release that was uploaded elsewhere.
 
-**Tests.** `TestLaterVariantFollowsTheFirstToTheOriginWithRoom`, `TestEarlierVariantFollowsTheLastToTheOriginWithRoom`.
+**Tests.** `TestLaterVariantFollowsTheFirstToTheOriginWithRoom`, `TestEarlierVariantFollowsTheLastToTheOriginWithRoom`, `TestVariantIsRedirectedToTheOriginWithRoomForAll`.

@@ -157,6 +157,7 @@ func (p *publisher) describeUpload(ctx context.Context, content record.Release) 
 
 // confirmVariants returns nil once all variants are durable at the same time. An origin may have restarted, or evicted one for a later one.
 func (p *publisher) confirmVariants(ctx context.Context) error {
+	p.redirectVariants()
 	for _, variant := range p.variants {
 		if err := variant.confirmCopy(ctx); err != nil {
 			return addVariantName(variant.variantName, err)

@@ -58,6 +58,18 @@ func (p *publisher) checkVariantSpaceAt(ctx context.Context, address string) (ob
 	return p.checkVariantSpace(ctx, client, nil)
 }
 
+// redirectVariants makes confirmCopy upload the variants that went elsewhere, as during a restart, to the last origin that had room for all.
+// That origin would otherwise receive them as a committed release, for which it has no consent.
+func (p *publisher) redirectVariants() {
+	addresses := p.spaceCheck.consentedAddresses
+	for _, variant := range p.variants {
+		if connector := variant.connector; len(addresses) > 0 && connector.address != addresses[len(addresses)-1] {
+			connector.disconnect()
+			connector.address, connector.preferredAddress = "", addresses[len(addresses)-1]
+		}
+	}
+}
+
 // setEvictionConsent precedes each upload to client. It returns the reason why that lacks a consent which the request has, or "".
 func (p *publisher) setEvictionConsent(ctx context.Context, client *upload.Client) (objection string, err error) {
 	if p.parent == nil || !p.request.AllowsEviction {
@@ -88,7 +100,13 @@ func addEvictionObjection(err error, objection string) error {
 
 // checkVariantSpace returns the reason why the origin of client must not evict for the variants, or "". err is a failure of that origin.
 func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client, earlierVariants []*publisher) (objection string, err error) {
-	space, err := client.MeasureSpace(ctx, true)
+	var uploadedDigests []manifest.Digest
+	for _, variant := range earlierVariants {
+		if variant.manifest != nil {
+			uploadedDigests = append(uploadedDigests, variant.manifest.ComputeDigest())
+		}
+	}
+	space, err := client.MeasureSpace(ctx, true, uploadedDigests...)
 	if err != nil || p.listing.GetSizeBytes()+sumContentBytes(p.baseRelease) <= space.AvailableBytes {
 		return "", err
 	}
@@ -104,28 +122,12 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 		return "", err
 	}
 	kept := p.omitEvictable(recorded) // space includes the space of the others.
-	uploadedBytes, err := measureUploadedVariants(ctx, client, earlierVariants, kept)
-	if err != nil {
-		return "", err
-	}
-	neededBytes, availableBytes := p.measurePeakVariantBytes(recorded, kept), space.AvailableBytes+uploadedBytes
+	neededBytes, availableBytes := p.measurePeakVariantBytes(recorded, kept), space.AvailableBytes
 	if neededBytes <= availableBytes {
 		return "", nil
 	}
 	return fmt.Sprintf("the variants need %s together, and every permitted eviction would leave only %s available",
 		fleetstatus.FormatSize(neededBytes), fleetstatus.FormatSize(availableBytes)), nil
-}
-
-// measureUploadedVariants returns the space of those variants that the origin of client has already, and so counts as used.
-func measureUploadedVariants(ctx context.Context, client *upload.Client, variants []*publisher, kept []*manifest.Manifest) (int64, error) {
-	var digests []manifest.Digest
-	for _, variant := range variants {
-		if variant.manifest != nil {
-			digests = append(digests, variant.manifest.ComputeDigest())
-		}
-	}
-	uploaded, err := fetchManifests(ctx, client, digests)
-	return sumNewPieces(uploaded, kept), err
 }
 
 // measurePeakVariantBytes returns the most space beside kept that the uploads need, each together with the earlier

@@ -17,9 +17,11 @@ import (
 // fullBackend has no space, even after every eviction.
 type fullBackend struct{ readyBackend }
 
-func (fullBackend) LoadManifest(manifest.Digest) []byte                 { return nil }
-func (fullBackend) GetSpace() upload.Space                              { return upload.Space{} }
-func (fullBackend) MeasureSpace(retention.EvictionConsent) upload.Space { return upload.Space{} }
+func (fullBackend) LoadManifest(manifest.Digest) []byte { return nil }
+func (fullBackend) GetSpace() upload.Space              { return upload.Space{} }
+func (fullBackend) MeasureSpace(retention.EvictionConsent, ...manifest.Digest) upload.Space {
+	return upload.Space{}
+}
 
 func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {
 	t.Parallel()
@@ -43,4 +45,15 @@ func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {
 	objection, err = p.checkVariantSpace(t.Context(), client, nil)
 	require.NoError(t, err)
 	require.NotEmpty(t, objection)
+}
+
+func TestVariantIsRedirectedToTheOriginWithRoomForAll(t *testing.T) {
+	t.Parallel()
+	p := &publisher{variants: []*publisher{{connector: &originConnector{address: "small"}}, {connector: &originConnector{address: "large"}}}}
+	p.redirectVariants()
+	require.Equal(t, "small", p.variants[0].connector.address, "no origin has room for all")
+	p.spaceCheck.consentedAddresses = []string{"large"}
+	p.redirectVariants()
+	require.Equal(t, []string{"", "large"}, []string{p.variants[0].connector.address, p.variants[0].connector.preferredAddress})
+	require.Equal(t, "large", p.variants[1].connector.address)
 }

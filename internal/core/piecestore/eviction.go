@@ -43,11 +43,17 @@ func (v *View) SetRefusalDeferred(isDeferred bool) {
 }
 
 // MeasureUploadSpace returns what a new upload could use after the evictions that it is permitted.
-func (s *Store) MeasureUploadSpace(consent retention.EvictionConsent) (availableBytes int64) {
+// The uploads with uploadedDigests count as evictable, even if they are finished.
+func (s *Store) MeasureUploadSpace(consent retention.EvictionConsent, uploadedDigests ...manifest.Digest) (availableBytes int64) {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	_ = s.reclaimSpace(context.Background()) // Run reports a failure.
 	usage := s.measureGuaranteedUsage(0, true)
+	for index, item := range usage.items {
+		if slices.Contains(uploadedDigests, item.id) {
+			usage.Releases[index].Priority = usage.policy.GetManifestPriority(item.id)
+		}
+	}
 	usage.markLastCopies(consent, nil)
 	return usage.computeAvailableBytes(retention.ClassUpload)
 }

@@ -204,3 +204,16 @@ func TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided(t *testing.T) {
 		o.requireComplete(o.active)
 	}
 }
+
+func TestSpaceOfANamedUploadIsAvailableOnce(t *testing.T) {
+	o, variant, consent := newFullOrigin(t), newSizedRelease(100, 20), retention.EvictionConsent{IsGranted: true}
+	expectedBytes := o.MeasureUploadSpace(consent)
+	view := o.openUpload(variant, 20)
+	saveManifest(t, view, variant)
+	for _, writtenCount := range []int{10, 20} {
+		require.NoError(t, variant.writePieces(view, writtenCount))
+		require.NoError(t, o.Sync())
+		require.InDelta(t, expectedBytes, o.MeasureUploadSpace(consent, variant.getDigest(), o.active.getDigest()), 3*testPieceSize, "%d pieces", writtenCount)
+	}
+	require.Less(t, o.MeasureUploadSpace(consent), expectedBytes-19*testPieceSize)
+}

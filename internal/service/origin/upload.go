@@ -96,8 +96,8 @@ func (o *Origin) GetSpace() upload.Space {
 }
 
 // MeasureSpace implements upload.Backend.
-func (o *Origin) MeasureSpace(consent retention.EvictionConsent) upload.Space {
-	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(consent)}
+func (o *Origin) MeasureSpace(consent retention.EvictionConsent, uploadedDigests ...manifest.Digest) upload.Space {
+	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(consent, uploadedDigests...)}
 }
 
 // explainShortage adds to a *piecestore.LastCopyError the names of the releases, and the remedies.

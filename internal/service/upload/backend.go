@@ -34,8 +34,8 @@ type Backend interface {
 	OpenDeltaBase(digest manifest.Digest) (deltacoder.Base, error)
 	// GetSpace returns an upper bound of MeasureSpace. It does not block.
 	GetSpace() Space
-	// MeasureSpace returns the room for an upload with the given OpenRequest.Consent.
-	MeasureSpace(consent retention.EvictionConsent) Space
+	// MeasureSpace returns the room for an upload with the given OpenRequest.Consent. It includes the space of the uploads with uploadedDigests.
+	MeasureSpace(consent retention.EvictionConsent, uploadedDigests ...manifest.Digest) Space
 
 	// OpenUpload starts the upload of draft, to which the Server adds the segments. Several
 	// uploads, also of one draft, may be open at once, and no record need name them.

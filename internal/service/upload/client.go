@@ -114,9 +114,12 @@ func (c *Client) GetInventory(ctx context.Context, digests []manifest.Digest, re
 }
 
 // MeasureSpace returns the origin's room for an upload with the given Transfer.AllowsEviction.
-// That of GetInventory is only an upper bound.
-func (c *Client) MeasureSpace(ctx context.Context, allowsEviction bool) (Space, error) {
+// That of GetInventory is only an upper bound. It includes the space of the uploads with uploadedDigests.
+func (c *Client) MeasureSpace(ctx context.Context, allowsEviction bool, uploadedDigests ...manifest.Digest) (Space, error) {
 	request := &uploadpb.GetManifests{MeasuresSpace: true, AllowsEviction: allowsEviction}
+	for _, digest := range uploadedDigests {
+		request.UploadedDigests = append(request.UploadedDigests, digest[:])
+	}
 	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_GetManifests{GetManifests: request}}, nil)
 	return Space{AvailableBytes: response.GetAvailableBytes()}, err
 }

@@ -51,8 +51,10 @@ type memoryUpload struct {
 func (*memoryBackend) WaitReady(context.Context) error              { return nil }
 func (*memoryBackend) ListRetainedReleases(string) []record.Release { return nil }
 func (*memoryBackend) GetSpace() Space                              { return Space{} }
-func (*memoryBackend) MeasureSpace(retention.EvictionConsent) Space { return Space{} }
-func (b *memoryBackend) LoadManifest(manifest.Digest) []byte        { return b.manifest }
+func (*memoryBackend) MeasureSpace(retention.EvictionConsent, ...manifest.Digest) Space {
+	return Space{}
+}
+func (b *memoryBackend) LoadManifest(manifest.Digest) []byte { return b.manifest }
 
 func (*memoryBackend) OpenDeltaBase(manifest.Digest) (deltacoder.Base, error) {
 	return deltacoder.Base{Manifest: &manifest.Manifest{}}, nil

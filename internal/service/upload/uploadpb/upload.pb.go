@@ -279,8 +279,10 @@ type GetManifests struct {
 	MeasuresSpace bool `protobuf:"varint,3,opt,name=measures_space,json=measuresSpace,proto3" json:"measures_space,omitempty"`
 	// As in Open, for measures_space.
 	AllowsEviction bool `protobuf:"varint,4,opt,name=allows_eviction,json=allowsEviction,proto3" json:"allows_eviction,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For measures_space: the manifests of the publication's earlier variants, whose space counts as available.
+	UploadedDigests [][]byte `protobuf:"bytes,5,rep,name=uploaded_digests,json=uploadedDigests,proto3" json:"uploaded_digests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetManifests) Reset() {
@@ -339,6 +341,13 @@ func (x *GetManifests) GetAllowsEviction() bool {
 		return x.AllowsEviction
 	}
 	return false
+}
+
+func (x *GetManifests) GetUploadedDigests() [][]byte {
+	if x != nil {
+		return x.UploadedDigests
+	}
+	return nil
 }
 
 // FindRelease asks for a retained release by its name.
@@ -1259,12 +1268,13 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	" \x01(\v2!.rackswarm.upload.v2.ChecksumFileH\x00R\fchecksumFile\x12E\n" +
 	"\ffind_release\x18\v \x01(\v2 .rackswarm.upload.v2.FindReleaseH\x00R\vfindRelease\x12I\n" +
 	"\x0eset_delta_base\x18\f \x01(\v2!.rackswarm.upload.v2.SetDeltaBaseH\x00R\fsetDeltaBaseB\x06\n" +
-	"\x04kind\"\x9b\x01\n" +
+	"\x04kind\"\xc6\x01\n" +
 	"\fGetManifests\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12%\n" +
 	"\x0emeasures_space\x18\x03 \x01(\bR\rmeasuresSpace\x12'\n" +
-	"\x0fallows_eviction\x18\x04 \x01(\bR\x0eallowsEviction\";\n" +
+	"\x0fallows_eviction\x18\x04 \x01(\bR\x0eallowsEviction\x12)\n" +
+	"\x10uploaded_digests\x18\x05 \x03(\fR\x0fuploadedDigests\";\n" +
 	"\vFindRelease\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"~\n" +
