@@ -10,4 +10,4 @@
 
 **Cost and limits.** The second origin, or the server with the last copy, reports `disk is full` then, also after an operator's consent. A recovery that moves an evicted release ends its consent too.
 
-**Tests.** `TestConsentInOneChannelEvictsNoLastCopyOfAnotherOnASecondOrigin`, `TestConsentInOneChannelGivesUpNoLastCopyOfAnother`, `TestConsentCoversNoLaterCommitOfItsContent`.
+**Tests.** `TestConsentInOneChannelEvictsNoLastCopyOfAnotherOnASecondOrigin`, `TestConsentInOneChannelGivesUpNoLastCopyOfAnother`, `TestConsentCoversNoLaterCommitOfItsContent`, `TestLaterPublicationInAnotherChannelInheritsNoConsent`.
