@@ -402,6 +402,13 @@ func TestTritonHookRequiresAFormerStepThatClientsHaveCalled(t *testing.T) {
 	require.Contains(t, output, "encoder/load")
 }
 
+// blockPendingList makes every write of the hook's list for the Triton at url fail, as on a full disk.
+func blockPendingList(t *testing.T, releasesDirectory, url string) {
+	t.Helper()
+	name := ".reload-triton-default=" + strings.TrimPrefix(url, "http://")
+	require.NoError(t, os.Symlink(filepath.Join("absent", "list"), filepath.Join(releasesDirectory, name)))
+}
+
 func TestTritonHookKeepsAModelThatItCannotRecord(t *testing.T) {
 	t.Parallel()
 	files, releasesDirectory := buildTritonRelease("v1"), t.TempDir()
@@ -409,8 +416,8 @@ func TestTritonHookKeepsAModelThatItCannotRecord(t *testing.T) {
 	require.NoError(t, os.Symlink(WriteFiles(t, files), older))
 	files["encoder/1/model"] = []byte("corrupt")
 	require.NoError(t, os.Symlink(WriteFiles(t, files), newer))
-	require.NoError(t, os.Symlink(filepath.Join("absent", "list"), filepath.Join(releasesDirectory, ".reload-triton-default")))
 	triton, url := startTriton(t, older)
+	blockPendingList(t, releasesDirectory, url)
 	require.NoError(t, triton.loadModel("vad", true))
 	for _, directory := range []string{newer, older} {
 		triton.mutex.Lock()
@@ -427,8 +434,8 @@ func TestKilledTritonHookKeepsAModelOnAFullDisk(t *testing.T) {
 	releasesDirectory := t.TempDir()
 	directory := filepath.Join(releasesDirectory, "v1")
 	require.NoError(t, os.Symlink(WriteFiles(t, buildTritonRelease("v1")), directory))
-	require.NoError(t, os.Symlink(filepath.Join("absent", "list"), filepath.Join(releasesDirectory, ".reload-triton-default")))
 	triton, url := startTriton(t, directory)
+	blockPendingList(t, releasesDirectory, url)
 	require.NoError(t, triton.loadModel("vad", true))
 	curlPath, err := exec.LookPath("curl")
 	require.NoError(t, err)
@@ -440,10 +447,51 @@ func TestKilledTritonHookKeepsAModelOnAFullDisk(t *testing.T) {
 	killed.Env = slices.Concat(searchPath, environment)
 	require.ErrorContains(t, killed.Run(), "killed")
 	require.NotContains(t, triton.listServedVersions(), "vad")
+	markerPaths, err := filepath.Glob(filepath.Join(releasesDirectory, "*@*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, markerPaths, "blockPendingList has missed the list")
 	output, err := runHook(t, "reload-triton", environment, "translate", url)
 	require.NoError(t, err, output)
 	require.Contains(t, triton.listServedVersions(), "vad")
-	markerPaths, err := filepath.Glob(filepath.Join(releasesDirectory, "*@*"))
+	markerPaths, err = filepath.Glob(filepath.Join(releasesDirectory, "*@*"))
 	require.NoError(t, err)
 	require.Empty(t, markerPaths)
+}
+
+func TestTritonHookRestoresAModelOnlyOnTheTritonThatHadIt(t *testing.T) {
+	t.Parallel()
+	files, releasesDirectory := buildTritonRelease("v1"), t.TempDir()
+	older, newer := filepath.Join(releasesDirectory, "v1"), filepath.Join(releasesDirectory, "v2")
+	require.NoError(t, os.Symlink(WriteFiles(t, files), older))
+	files["encoder/1/model"] = []byte("corrupt")
+	require.NoError(t, os.Symlink(WriteFiles(t, files), newer))
+	first, firstURL := startTriton(t, older)
+	second, secondURL := startTriton(t, older)
+	require.NoError(t, second.loadModel("vad", true))
+	for _, call := range []struct {
+		triton         *mockTriton
+		url, directory string
+	}{{second, secondURL, newer}, {first, firstURL, older}, {second, secondURL, older}} {
+		call.triton.mutex.Lock()
+		call.triton.repository = call.directory
+		call.triton.mutex.Unlock()
+		output, err := runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + call.directory}, "translate", call.url)
+		require.Equal(t, call.directory == newer, err != nil, output)
+	}
+	require.NotContains(t, first.listServedVersions(), "vad")
+	require.Contains(t, second.listServedVersions(), "vad")
+}
+
+func TestTritonHookAdoptsTheListOfAnEarlierVersionOnce(t *testing.T) {
+	t.Parallel()
+	releasesDirectory := t.TempDir()
+	directory := filepath.Join(releasesDirectory, "v1")
+	require.NoError(t, os.Symlink(WriteFiles(t, buildTritonRelease("v1")), directory))
+	require.NoError(t, os.WriteFile(filepath.Join(releasesDirectory, ".reload-triton-default"), []byte(" vad"), 0o600))
+	for _, expected := range []string{"v1", ""} {
+		triton, url := startTriton(t, directory)
+		output, err := runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + directory}, "translate", url)
+		require.NoError(t, err, output)
+		require.Equal(t, expected, triton.listServedVersions()["vad"])
+	}
 }
