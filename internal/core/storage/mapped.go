@@ -142,10 +142,13 @@ func (r *Release) replaceRunningExecutables() {
 		return
 	}
 	var filesWithoutSpare []int
+	hasUsedSpare := false
 	for file, description := range r.manifest.Files {
 		if description.IsExecutable && isHiddenProgram(r.getFinalPath(file)) {
 			r.files[file].openMutex.Lock()
-			if !r.hasSpareFile(file) || r.replaceWithSpareFile(file) != nil {
+			if r.hasSpareFile(file) && r.replaceWithSpareFile(file) == nil {
+				hasUsedSpare = true
+			} else {
 				filesWithoutSpare = append(filesWithoutSpare, file)
 			}
 			r.files[file].openMutex.Unlock()
@@ -155,6 +158,9 @@ func (r *Release) replaceRunningExecutables() {
 		r.files[file].openMutex.Lock()
 		_ = r.replaceWithCopy(file, false) // The rollback tries again.
 		r.files[file].openMutex.Unlock()
+	}
+	if hasUsedSpare { // The service may yet start a process from the new inode.
+		r.createSpareFiles()
 	}
 }
 

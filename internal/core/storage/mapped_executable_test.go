@@ -231,3 +231,17 @@ func TestCopyAtTheCloseTakesNoSpareFileOfAnotherRunningExecutable(t *testing.T) 
 		require.NotEqual(t, inode, mustStatFile(t, previous.getPath(path)).inode, path)
 	}
 }
+
+func TestCloseOnADiskWithSpaceLeavesASpareFileForTheRollback(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	previous := replaceRunningRelease(t)
+	previous.store.SetPolicy(newPolicy(retention.ClassRollback, listDigestsOf(previous)...))
+	require.NoError(t, previous.Close())
+	previous.startCatProgram(t)
+	exhaustFileSystem(t, previous.store.directory)
+	previous = openDownload(t, previous.store, previous.fixture)
+	require.NoError(t, previous.rereadUntilFault())
+	previous.activate()
+}

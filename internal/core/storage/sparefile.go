@@ -31,7 +31,7 @@ func (r *Release) hasSpareFile(file int) bool {
 	return getStoredSize(r.getSpareFilePath(file)) == r.getFileSize(file)
 }
 
-// createSpareFiles requires a sealed release. It omits what does not fit beside the reserve, and the scrub tries again.
+// createSpareFiles requires a complete release. It omits what does not fit beside the reserve, and the scrub tries again.
 func (r *Release) createSpareFiles() {
 	for file, description := range r.manifest.Files {
 		if !description.IsExecutable || r.hasSpareFile(file) {
