@@ -21,10 +21,24 @@ func (t *Tracker) claimName(known *node, now time.Time) {
 		owner.registered = checked
 		return
 	}
+	if t.replica.IsRemoved(owner.member.Name) && t.isRevoked(owner) {
+		return
+	}
 	// No other process claims a name that is missing, as after a compaction or an expiry at another tracker.
 	if _, isMember := t.replica.FindMember(owner.member.Name); (isMember || registration.ExpireAfter == 0) && !owner.claimLimiter.AllowN(now, 1) {
 		return
 	}
 	t.finishTableChange(owner.member.Name, t.replica.Register(registration))
 	t.logger.Debug("node added", "node_name", owner.member.Name, "location", owner.member.Location, "address", owner.member.Address)
+}
+
+// isRevoked reports whether the certificate of a session that is still open is revoked, also by an uploaded record
+// that the ledger has yet to store. It requires t.mutex.
+func (t *Tracker) isRevoked(current *session) bool {
+	for _, uploaded := range t.uploads {
+		if current.identity.IsListed(uploaded.newest.RevokedSerials) && uploaded.newest.Includes(t.ledger.GetNewest()) {
+			return true
+		}
+	}
+	return t.credentials.CheckNotRevoked(current.identity) != nil
 }

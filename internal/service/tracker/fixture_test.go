@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -34,6 +35,7 @@ type fixture struct {
 // fakeNode is the node side of the protocol.
 type fakeNode struct {
 	pinnedFleetName string
+	identity        credentials.Identity
 
 	member       topology.Member
 	instanceID   uint64
@@ -115,7 +117,7 @@ func (n *fakeNode) buildHello() *trackerpb.NodeMessage {
 
 func (f *fixture) connect(nodes ...*fakeNode) {
 	for _, peer := range nodes {
-		opened, err := f.handleHello(peer.buildHello(), func() { peer.isClosed = true }, time.Now())
+		opened, err := f.handleHello(peer.identity, peer.buildHello(), func() { peer.isClosed = true }, time.Now())
 		require.NoError(f.t, err)
 		peer.session, peer.isClosed, peer.envelope, peer.receivedEntryCount, peer.uploadCount = opened, false, nil, 0, 0
 		f.peers = append(f.peers, peer)

@@ -197,7 +197,7 @@ func TestStreamAboveTheLimitIsRefusedWithTheCause(t *testing.T) {
 		f := newFixture(t)
 		f.replaceQueue(false).streamLimit = 2
 		f.startFleet(2)
-		_, err := f.handleHello(newFakeNode("extra", "192.0.2.2:1").buildHello(), func() {}, time.Now())
+		_, err := f.handleHello(f.fleet.Node.GetIdentity(), newFakeNode("extra", "192.0.2.2:1").buildHello(), func() {}, time.Now())
 		require.ErrorIs(t, err, errLimitReached)
 		require.ErrorContains(t, err, "limit of 2 streams, which follows from the tracker's RLIMIT_NOFILE")
 	})

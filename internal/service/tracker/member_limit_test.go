@@ -18,7 +18,7 @@ func TestNodeAboveTheMemberLimitIsRefused(t *testing.T) {
 			f.getOrCreateNode(strconv.Itoa(index))
 		}
 		f.connect(last)
-		_, err := f.handleHello(newFakeNode("extra", "192.0.2.2:1").buildHello(), func() {}, time.Now())
+		_, err := f.handleHello(f.fleet.Node.GetIdentity(), newFakeNode("extra", "192.0.2.2:1").buildHello(), func() {}, time.Now())
 		require.ErrorIs(t, err, errLimitReached)
 		require.ErrorContains(t, err, "limit of 50000 node names")
 		f.disconnect(last)

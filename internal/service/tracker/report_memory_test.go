@@ -31,7 +31,7 @@ func TestRetainedReportsHaveAJointSizeLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, acceptedCount := newFixture(t), 0
 		for _, peer := range newLargeNodes("large-", 1000, 32<<20) {
-			if _, err := f.handleHello(peer.buildHello(), func() { t.Error("a stream was closed before its refusal") }, time.Now()); err == nil {
+			if _, err := f.handleHello(peer.identity, peer.buildHello(), func() { t.Error("a stream was closed before its refusal") }, time.Now()); err == nil {
 				acceptedCount++
 			} else {
 				require.ErrorIs(t, err, errLimitReached)

@@ -13,6 +13,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
@@ -40,6 +41,7 @@ var errLimitReached = errors.New("the fleet has reached the limit")
 // session is the stream of one process. Tracker.mutex guards its mutable fields.
 type session struct {
 	member         topology.Member
+	identity       credentials.Identity // of the node's certificate
 	hello          *trackerpb.Hello
 	hasPinnedFleet bool  // spares each pass over the sessions a cache miss on hello
 	node           *node // nil until the session is admitted
@@ -144,15 +146,16 @@ func (t *Tracker) openSession(ctx context.Context, conn *transport.Conn, cancel 
 	if slices.Contains(message.GetHello().GetReplacedProcessIds(), t.group.GetProcessID()) { // The tracker's name has moved away, and back.
 		t.group.RestartVoter()
 	}
-	return t.handleHello(message, cancel, time.Now())
+	return t.handleHello(conn.GetPeer(), message, cancel, time.Now())
 }
 
-func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.CancelFunc, now time.Time) (*session, error) {
+func (t *Tracker) handleHello(identity credentials.Identity, message *trackerpb.NodeMessage, cancel context.CancelFunc, now time.Time) (*session, error) {
 	if message.GetHello() == nil || message.GetInventory() == nil || message.GetDetails() == nil {
 		return nil, errors.New("the first message lacks hello, inventory or details")
 	}
 	opened := &session{
 		member:         message.GetHello().GetMember().ToTopologyMember(),
+		identity:       identity,
 		hello:          message.GetHello(),
 		hasPinnedFleet: message.GetHello().GetPinnedFleetName() != "",
 		openedAt:       now,

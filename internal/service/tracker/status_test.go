@@ -247,7 +247,7 @@ func TestInvalidHelloIsRefused(t *testing.T) {
 	for expected, corrupt := range cases {
 		message := newFakeNode("node", "192.0.2.1:1").buildHello()
 		corrupt(message)
-		_, err := f.handleHello(message, func() {}, time.Now())
+		_, err := f.handleHello(f.fleet.Node.GetIdentity(), message, func() {}, time.Now())
 		require.ErrorContains(t, err, expected)
 	}
 	require.Empty(t, f.listStates())
@@ -274,7 +274,7 @@ func FuzzNodeMessages(fuzz *testing.F) {
 		}
 		tracker, err := New(Config{StateDirectory: f.directory, Credentials: f.credentials, Ledger: f.ledger, Logger: f.logger})
 		require.NoError(t, err)
-		opened, err := tracker.handleHello(&hello, func() {}, time.Now())
+		opened, err := tracker.handleHello(tracker.credentials.GetIdentity(), &hello, func() {}, time.Now())
 		if err != nil {
 			return
 		}
