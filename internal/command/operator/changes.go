@@ -240,7 +240,7 @@ func newNameConflictError(name string) error {
 // rollBackTo activates release at a new position, even if it is active: that
 // recalls the canaries, and ends every running publication.
 func (c *channelEdit) rollBackTo(release record.Release, skipsRehash bool) error {
-	if isSameRelease(&release, c.Staged) {
+	if isSameRelease(&release, c.Staged) && !isSameRelease(&release, c.Active) { // It is both after a plan's rollback to it.
 		return fmt.Errorf("release %q is staged; use activate to switch to it", release.Name)
 	}
 	c.next.Action, release.IsRollback = record.ActionRollback, true

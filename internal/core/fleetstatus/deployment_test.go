@@ -231,3 +231,14 @@ func TestServicesThatAreStoppedUnderACordonDiscreditNoRelease(t *testing.T) {
 		require.Equal(t, isGood, snapshot.DescribeRollout(record.DefaultChannel, v2).DescribeReplacement(v3).IsGood, cause)
 	}
 }
+
+func TestPreviousReleaseOfAPlanThatHasRolledBackToTheStagedOneIsTheActiveOne(t *testing.T) {
+	channel := record.Channel{
+		Active: v3, Staged: fixture.NewRelease("v2", 9), Canaries: []record.Selector{{Server: "server-0"}},
+		Plan:         &record.Plan{ReleasePosition: v3.Position, Fallback: v2, RollsBack: true},
+		PastRollouts: []record.PastRollout{{Release: *v2, Outcome: "succeeded", IsGood: true}, {Release: *v1, Outcome: "succeeded", IsGood: true}},
+	}
+	target, err := newFleetSnapshot(channel.ApplyPlanRollback(), "").FindPreviousRelease(nil, record.DefaultChannel, newFinder(fleetstatus.OutcomeSucceeded))
+	require.NoError(t, err)
+	require.Equal(t, "v2", target.Name)
+}

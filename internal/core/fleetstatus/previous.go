@@ -23,7 +23,7 @@ func (s *Snapshot) FindPreviousRelease(records []*record.Record, channelName str
 	channel, table := s.State.GetChannel(channelName), s.newOutcomeTable(records, channelName, findOutcome)
 	withdrawn := channel.Active
 	switch {
-	case hasCanaries(channel):
+	case hasCanaries(channel) && channel.Staged.Name != getReleaseName(channel.Active): // A plan may have rolled back to the staged release.
 		withdrawn = channel.Staged
 	case withdrawn == nil:
 		return nil, fmt.Errorf("channel %q has no active release", channelName)
