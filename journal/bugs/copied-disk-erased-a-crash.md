@@ -10,4 +10,6 @@
 
 **Cost.** One field in the report. A crash during the hook is not counted this way; that hook runs again.
 
+**Open.** A server that returns with a copy or an earlier disk within 5 s has no silence, so its crash does not count. No fix was built. Without a silence, a delayed report from before the activation looks the same, so an entry would have to store the process that it has observed. `TestQuickReturnWithAnEarlierDiskErasesNoCrash` is an expected failure.
+
 **Tests.** `TestReturnWithACopyOfTheDiskEndsOnlyACleanExit` and `TestMaintenanceDirectlyAfterASuccessIsNoFailure`.

@@ -10,6 +10,7 @@ import (
 	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestCrashInAHookOutlastsTheDisk(t *testing.T) {
@@ -299,4 +300,20 @@ func TestMaintenanceDirectlyAfterASuccessIsNoFailure(t *testing.T) {
 			require.Empty(t, w.listFailedNames("v2"))
 		})
 	}
+}
+
+func TestQuickReturnWithAnEarlierDiskErasesNoCrash(t *testing.T) {
+	hasHalted := func(downtime time.Duration) bool {
+		w := newWorld(t, 1, nil, 1, 2)
+		canary, backup := w.servers[0], w.servers[0].disk
+		w.deployUntilBaking(record.Plan{Steps: []record.Step{{{Rack: "r0"}}}, BakeDuration: time.Minute})
+		canary.killProcess()
+		w.runFor(downtime)
+		canary.disk, canary.isRestored = backup, true
+		canary.startProcess()
+		w.runFor(20 * time.Second)
+		return w.findRollout("v2").IsHalted()
+	}
+	require.True(t, hasHalted(2*rollout.SilenceTimeout))
+	knownissue.ExpectFailure(t, "a crash does not count if the server returns with an earlier disk before it counts as silent", !hasHalted(time.Second))
 }

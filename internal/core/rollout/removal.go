@@ -7,7 +7,9 @@ import "rackswarm/internal/core/membership"
 func (p *pass) applyRemoval(rollout *Rollout, nodeName string, entry Entry) Entry {
 	cause := p.findRemovalCause(nodeName)
 	mayRun := mayRunAfter(cause)
-	hasLeftCleanly := entry.Presence == PresenceDeparted || entry.Phase == PhaseObserved && (cause == membership.RemovalDeparted || p.hasUnsubscribedCleanly(nodeName, entry))
+	// After PresenceLost, the exit may be that of a later process, which has not reported in this channel.
+	hasLeftCleanly := entry.Presence == PresenceDeparted ||
+		entry.Phase == PhaseObserved && entry.Presence != PresenceLost && (cause == membership.RemovalDeparted || p.hasUnsubscribedCleanly(nodeName, entry))
 	isRetiredUnderCordon := !mayRun && (entry.Phase == PhaseAbsent && entry.HasSwitched || p.isObservedUnderCordon(nodeName, entry))
 	switch {
 	case cause == membership.RemovalUnknown && p.input.ListeningTime < SilenceTimeout: // A new leader may lack the name.

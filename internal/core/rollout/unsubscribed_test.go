@@ -31,3 +31,18 @@ func TestCleanRestartWithoutTheChannelIsNoSilence(t *testing.T) {
 		require.Equal(t, test.expected, state.Channels["llm"].FindRollout(active.Position).Entries[restartedName].Presence, name)
 	}
 }
+
+func TestCleanExitOfALaterProcessEndsNoLoss(t *testing.T) {
+	for presence, expected := range map[Presence]Presence{PresenceSilent: PresenceDeparted, PresenceLost: PresenceLost} {
+		fleet, servers := newLargeFleet()
+		active, departedName := fleet.Channels["llm"].Active, servers[1].Name
+		fleet.Channels["llm"] = record.Channel{Active: active, Plan: &record.Plan{ReleasePosition: active.Position}}
+		var channel Channel
+		channel.addRollout(active.Position, "v2").Entries[departedName] = Entry{Phase: PhaseObserved, Presence: presence, HasSwitched: true}
+		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{
+			Fleet: fleet, Servers: map[string][]Server{"llm": servers[:1]}, ListeningTime: LossTimeout,
+			FindRemovalCause: func(string) membership.RemovalCause { return membership.RemovalDeparted },
+		})
+		require.Equal(t, expected, state.Channels["llm"].FindRollout(active.Position).Entries[departedName].Presence, presence)
+	}
+}

@@ -1,0 +1,13 @@
+# The clean exit of a later process erased a crash
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** An ephemeral canary was killed in its bake, and returned with another `--channel`. The plan halted. When that process exited cleanly, the halt ended.
+
+**Cause.** A regression: `applyRemoval` took every departure for that of the observed process.
+
+**Fix.** A departure ends no `PresenceLost`.
+
+**Cost.** If the leader learns of an ephemeral server's clean exit over a minute late, that failure stands until `cordon` or `clear-halt`.
+
+**Test.** `TestCleanExitOfALaterProcessEndsNoLoss`.
