@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
@@ -18,6 +19,7 @@ import (
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/durable"
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -32,6 +34,19 @@ type outputDirectory struct {
 	path, workPath, sealedPath string
 	lock                       *flock.Flock
 	hasFiles                   bool // other than the work directory
+}
+
+// waitForOutput repeats openOutput for up to lockTimeout while path is locked. The worker process of a killed pull holds the lock until it has closed its files.
+func waitForOutput(ctx context.Context, path string) (*outputDirectory, error) {
+	for deadline := time.Now().Add(lockTimeout); ; {
+		output, err := openOutput(path)
+		if !errors.Is(err, storage.ErrLocked) || time.Now().After(deadline) {
+			return output, err
+		}
+		if !wakeup.Sleep(ctx, lockRetryInterval) {
+			return nil, fmt.Errorf("%w: %w", err, context.Cause(ctx))
+		}
+	}
 }
 
 // openOutput creates and locks path, and completes the moves of an interrupted pull.

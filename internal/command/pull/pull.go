@@ -20,8 +20,13 @@ import (
 	"rackswarm/internal/service/transport"
 )
 
-// closeTimeout is how long Run waits for the output directory after its context has ended.
-const closeTimeout = 5 * time.Second
+const (
+	// closeTimeout is how long Run waits for the output directory after its context has ended.
+	closeTimeout = 5 * time.Second
+	// lockTimeout is how long Run waits for another pull to unlock the output directory.
+	lockTimeout       = 2 * closeTimeout
+	lockRetryInterval = 100 * time.Millisecond
+)
 
 // Config describes one pull.
 type Config struct {
@@ -84,7 +89,7 @@ func pullRelease(ctx context.Context, config Config) (*Result, error) {
 		return nil, fmt.Errorf("%w; select one with --label", err)
 	}
 	release = release.ResolveVariant(config.Labels)
-	output, err := openOutput(config.OutputDirectory)
+	output, err := waitForOutput(ctx, config.OutputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("output directory %s: %w", config.OutputDirectory, err)
 	}

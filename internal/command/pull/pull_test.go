@@ -5,11 +5,14 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/fstest"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -99,4 +102,28 @@ func TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap(t *testing.
 	snapshot.Nodes = append(snapshot.Nodes, fleetstatus.NodeStatus{Member: rackPeer, IsReachable: true, Report: snapshot.Nodes[0].Report})
 	require.Equal(t, []topology.Member{rackPeer}, d.applySnapshot(snapshot))
 	require.InDelta(t, 100, float64(d.limiter.Limit()), 0, "the session with the first holder may continue")
+}
+
+func TestServersOfTheSitePrecedeItsOriginWithoutARack(t *testing.T) {
+	digest, site := manifest.Digest{1}, topology.Location{Site: "ams"}
+	server, origin := topology.Member{Name: "server", Location: topology.Location{Site: "ams", Rack: "r1"}}, topology.Member{Name: "origin", Location: site, IsOrigin: true}
+	report := fleetstatus.Report{HeldDigests: []manifest.Digest{digest}}
+	nodes := []fleetstatus.NodeStatus{{Member: server, IsReachable: true, Report: report}, {Member: origin, IsReachable: true, Report: report}}
+	require.Equal(t, []topology.Member{server}, selectSources(nodes, digest, site, 0))
+	require.Equal(t, []topology.Member{server, origin}, selectSources(nodes, digest, site, 1))
+}
+
+func TestPullAwaitsTheLockOfAnEndingPull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		earlier, err := openOutput(directory)
+		require.NoError(t, err)
+		_, err = waitForOutput(t.Context(), directory)
+		require.ErrorIs(t, err, storage.ErrLocked, "a running pull keeps its directory")
+
+		defer time.AfterFunc(closeTimeout, func() { _ = earlier.lock.Close() }).Stop()
+		output, err := waitForOutput(t.Context(), directory)
+		require.NoError(t, err)
+		require.NoError(t, output.lock.Close())
+	})
 }

@@ -14,7 +14,7 @@ import (
 // computeDistance orders the holders for a machine at location: its rack, its site, and the rest. Origins follow
 // the servers at the same distance, since rollouts need them.
 func computeDistance(location topology.Location, holder topology.Member) (distance int) {
-	for _, isFarther := range []bool{holder.Location != location, holder.Site != location.Site} {
+	for _, isFarther := range []bool{holder.Location != location || location.IsCore(), holder.Site != location.Site} {
 		if isFarther {
 			distance += 2
 		}
