@@ -32,7 +32,9 @@ type Page struct {
 	Entries []entry `json:"entries"`
 	Next    Cursor  `json:"next"`
 	HasMore bool    `json:"has_more"`
-	// HasWebhook is set if the tracker has a webhook, unless it cannot copy new events, or its deliveries have failed for takeoverTimeout.
+	// FleetName is empty if the tracker has no fleet yet, or is of an earlier version.
+	FleetName string `json:"fleet_name,omitempty"`
+	// HasWebhook is set if the tracker has a webhook, unless it is no member, cannot copy new events, or its deliveries have failed for takeoverTimeout.
 	HasWebhook bool `json:"has_webhook"`
 	// SavedCheckpoint is the RecordedAt, in Unix microseconds, of the newest event of a rollout that the tracker has saved, or has failed to save.
 	SavedCheckpoint int64 `json:"saved_checkpoint,omitempty"`
@@ -67,7 +69,7 @@ func (s *Service) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	query := request.URL.Query()
 	index, _ := strconv.Atoi(query.Get("index")) // An invalid one selects the start.
 	page := s.log.readPage(Cursor{LogID: query.Get("log_id"), Index: index})
-	page.HasWebhook = s.canDeliver()
+	page.FleetName, page.HasWebhook = s.config.Ledger.GetFleetName(), s.canDeliver()
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(page) // The client detects a truncated response.
 }

@@ -3,6 +3,7 @@ package eventlog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -47,10 +48,10 @@ func (s *Service) copyEntries(ctx context.Context) (hasReachedMajority bool) {
 	s.updateCheckpoint(savedCheckpoints)
 	ownIndex := slices.IndexFunc(members, func(member consensus.Member) bool { return member.IsSelf })
 	s.hasReachedMembers.Store(len(members) > 0 && cmp.Or(errs...) == nil)
-	s.isCutOff.Store(isCutOff(members, errs))
-	s.isSender.Store(ownIndex >= 0 && !s.isCutOff.Load() && !slices.ContainsFunc(pages[:ownIndex], func(page Page) bool { return page.HasWebhook }))
+	s.isCutOff.Store(ownIndex < 0 || isCutOff(members, errs))
+	s.isSender.Store(!s.isCutOff.Load() && !slices.ContainsFunc(pages[:ownIndex], func(page Page) bool { return page.HasWebhook }))
 	s.log.deliveryRequests.Notify()
-	return ownIndex >= 0 && !s.isCutOff.Load()
+	return !s.isCutOff.Load()
 }
 
 // isCutOff reports whether the calls to the leader, or to half of members, have failed with errs. New events then may not arrive.
@@ -71,12 +72,24 @@ func (s *Service) copyFromMember(ctx context.Context, address string, cursor Cur
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := FetchPage(pageContext, s.dialer, address, cursor)
-		if cancel(); err != nil {
+		if cancel(); err == nil {
+			err = s.mergePage(page)
+		}
+		if err != nil {
 			return Page{Next: cursor}, err
 		}
-		if s.log.mergeEntries(page.Entries...); !page.HasMore {
+		if !page.HasMore {
 			return page, nil
 		}
 		cursor = page.Next
 	}
+}
+
+// mergePage refuses the page of another fleet's tracker, which may have taken the address of a member.
+func (s *Service) mergePage(page Page) error {
+	if fleetName := s.config.Ledger.GetFleetName(); page.FleetName != "" && page.FleetName != fleetName {
+		return fmt.Errorf("the page belongs to fleet %.100q, expected %q", page.FleetName, fleetName)
+	}
+	s.log.mergeEntries(page.Entries...)
+	return nil
 }

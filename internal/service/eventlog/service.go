@@ -45,7 +45,7 @@ type Service struct {
 	failingSince atomic.Pointer[time.Time]
 	// hasReachedMembers is set if every member has answered the last call of copyEntries.
 	hasReachedMembers atomic.Bool
-	// isCutOff is the result of that function for the last call of copyEntries.
+	// isCutOff is the result of that function for the last call of copyEntries. It is also set if this tracker is no member.
 	isCutOff atomic.Bool
 
 	copyMutex sync.Mutex        // held for one call of copyEntries
