@@ -45,10 +45,8 @@ type rateLimit struct {
 }
 
 func newHTTPClient(origin *url.URL) *httpClient {
-	// HTTP/1.1 gives each parallel read its own congestion window, and the lack of an encoding keeps offsets valid.
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.Protocols, transport.TLSClientConfig, transport.DisableCompression = new(http.Protocols), nil, true
-	transport.Protocols.SetHTTP1(true)
+	transport.DisableCompression = true // The lack of an encoding keeps offsets valid.
 	configureTransport(transport)
 	anonymous := &http.Client{Transport: &classifyingTransport{base: transport}, CheckRedirect: checkRedirect}
 	return &httpClient{origin: origin, anonymous: anonymous, sendAuthorized: func(request *http.Request) (*http.Response, error) {
@@ -60,7 +58,13 @@ func newHTTPClient(origin *url.URL) *httpClient {
 	}}
 }
 
+// configureTransport selects HTTP/1.1, which gives each parallel read its own congestion window, and a retry another connection than one that has stalled.
 func configureTransport(transport *http.Transport) {
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	if transport.TLSClientConfig != nil { // A clone still offers HTTP/2.
+		transport.TLSClientConfig.NextProtos = nil
+	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 }
 

@@ -2,11 +2,14 @@ package remotesource
 
 import (
 	"bytes"
+	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,11 +29,16 @@ var (
 // openTestBucket returns the bucket s3://models/run of a store on loopback.
 func openTestBucket(t *testing.T, serveListing, serveObject http.HandlerFunc) *s3Bucket {
 	t.Helper()
+	return openBucketAtServer(t, httptest.NewServer, serveListing, serveObject)
+}
+
+func openBucketAtServer(t *testing.T, startServer func(http.Handler) *httptest.Server, serveListing, serveObject http.HandlerFunc) *s3Bucket {
+	t.Helper()
 	mux := http.NewServeMux()
 	mux.Handle("GET /models", serveListing)
 	mux.Handle("GET /models/run/model", serveObject)
 	mux.HandleFunc("GET /models/{keyAbovePrefix}", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusForbidden) })
-	server := httptest.NewServer(mux)
+	server := startServer(mux)
 	t.Cleanup(server.Close)
 	for _, variable := range os.Environ() {
 		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
@@ -42,6 +50,11 @@ func openTestBucket(t *testing.T, serveListing, serveObject http.HandlerFunc) *s
 		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
 	} {
 		t.Setenv(name, value)
+	}
+	if server.TLS != nil {
+		bundlePath := filepath.Join(t.TempDir(), "bundle.pem")
+		require.NoError(t, os.WriteFile(bundlePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+		t.Setenv("AWS_CA_BUNDLE", bundlePath)
 	}
 	bucket, err := openS3Bucket(t.Context(), "s3://models/run")
 	require.NoError(t, err)
@@ -272,4 +285,19 @@ func TestFirstRequestAndRareStatusesOutlastAnOutage(t *testing.T) {
 	}
 	bucket := openTestBucket(t, addOutage(newListingHandler("<KeyCount>0</KeyCount>")), addOutage(newObjectHandler(testContent, `"v1"`, "")))
 	require.NoError(t, bucket.ReadObject(t.Context(), testObject, 0, make([]byte, 1)))
+}
+
+func TestRequestsShareNoHTTP2Connection(t *testing.T) {
+	startServer := func(handler http.Handler) *httptest.Server {
+		server := httptest.NewUnstartedServer(handler)
+		server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+		server.StartTLS()
+		return server
+	}
+	var protocol atomic.Value
+	openBucketAtServer(t, startServer, func(writer http.ResponseWriter, request *http.Request) {
+		protocol.Store(request.Proto)
+		newListingHandler("")(writer, request)
+	}, http.NotFound)
+	require.Equal(t, "HTTP/1.1", protocol.Load(), "a retry would return to a stalled connection")
 }
