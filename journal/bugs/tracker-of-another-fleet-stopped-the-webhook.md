@@ -6,8 +6,8 @@
 
 **Cause.** A member trusted every page from another member's address. A tracker without a group also claimed the deliveries, which it never makes.
 
-**Fix.** A page names its fleet, and one of another fleet counts as no answer. A tracker that is no member claims no deliveries.
+**Fix.** A page names its fleet, and one of another fleet counts as no answer, though not as a silent leader: with that first attempt, no member posted. A tracker that is no member claims no deliveries.
 
 **Cost.** A page has a new field. One of an earlier version lacks it, and is still accepted.
 
-**Tests.** `TestPageOfAnotherFleetIsRefused`, `TestTrackerOutsideAGroupLeavesTheWebhookToAMember`.
+**Tests.** `TestPageOfAnotherFleetIsRefused`, `TestLeaderOfAnotherFleetCutsNoMemberOff`, `TestTrackerOutsideAGroupLeavesTheWebhookToAMember`.

@@ -3,6 +3,7 @@ package eventlog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -59,7 +61,8 @@ func isCutOff(members []consensus.Member, errs []error) bool {
 	failedCount := 0
 	for index, member := range members {
 		if errs[index] != nil {
-			if failedCount++; member.Role == consensus.RoleLeader || 2*failedCount >= len(members) {
+			isLeader := member.Role == consensus.RoleLeader && !errors.Is(errs[index], record.ErrOtherFleet) // That one leads its own group.
+			if failedCount++; isLeader || 2*failedCount >= len(members) {
 				return true
 			}
 		}
@@ -88,7 +91,7 @@ func (s *Service) copyFromMember(ctx context.Context, address string, cursor Cur
 // mergePage refuses the page of another fleet's tracker, which may have taken the address of a member.
 func (s *Service) mergePage(page Page) error {
 	if fleetName := s.config.Ledger.GetFleetName(); page.FleetName != "" && page.FleetName != fleetName {
-		return fmt.Errorf("the page belongs to fleet %.100q, expected %q", page.FleetName, fleetName)
+		return fmt.Errorf("%w: the page belongs to fleet %.100q, expected %q", record.ErrOtherFleet, page.FleetName, fleetName)
 	}
 	s.log.mergeEntries(page.Entries...)
 	return nil

@@ -55,3 +55,11 @@ func TestTrackerOutsideAGroupLeavesTheWebhookToAMember(t *testing.T) {
 	require.False(t, requestPage(t, outsider).HasWebhook)
 	require.True(t, requestPage(t, member).HasWebhook)
 }
+
+func TestLeaderOfAnotherFleetCutsNoMemberOff(t *testing.T) {
+	t.Parallel()
+	refusal := newPinnedService(t, "production").mergePage(Page{FleetName: "staging"})
+	members := []consensus.Member{{Role: consensus.RoleLeader}, {IsSelf: true}, {Role: consensus.RoleLeader}}
+	require.False(t, isCutOff(members, []error{refusal, nil, nil}))
+	require.True(t, isCutOff(members[:2], []error{refusal, nil}), "it is no part of a majority")
+}
