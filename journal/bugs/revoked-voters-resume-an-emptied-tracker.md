@@ -1,19 +1,21 @@
-# Revoked voters let an emptied tracker resume (open)
+# Removed voters remain a quorum (partly open)
 
 **Found by.** A model, as an independent tester, with real processes.
 
-**How it shows.** A quorum of the voters is revoked and removed, and keeps running. The trackers lose their disks, and only those nodes reach them. They resume without the later commands, and the next command starts a second history.
+**How it showed.** The only origin of an ephemeral fleet was replaced, revoked or stopped, and removed. A server that later started beside it behind a partition activated a withdrawn release. An emptied tracker that heard only that origin resumed without the later commands, and the next one started a second history. So did one that heard a removed origin and most removed servers.
 
-**Cause.** `remove-node` takes the operator's word that the nodes are gone, or will reconnect and learn its record. A revoked node is refused instead, so it keeps a record in which it is a voter.
+**Cause.** `remove-node` takes the operator's word that the nodes are gone, so they keep a record in which they are the voters. The change from the membership to named voters introduced the server's case.
 
-**Limit of any fix.** An empty tracker that hears only nodes which were revoked while they were cut off cannot tell that from the time before the revocation, when it had to resume with them.
+**Fix.** If the voters are only origins, a quorum also needs every other origin of the membership. The documented procedure starts the new origin first, so the old one knows it. It names that origin to a node that catches up, whose own membership may be older.
 
-**Rejected.** By reasoning only; none was implemented.
+**Cost.** In an ephemeral fleet, a new origin is awaited from its registration, instead of from the next command. Until then, a server that was stopped at that registration cannot dial it, and may wait for a tracker. A gossip response has a new field.
 
-- To send the revoking record before the connection closes. It delays the revocation for a peer that may be hostile, and misses one that is cut off.
-- To commit new voters before a revocation. It needs the consent of the nodes that are to be revoked, and misses replacements that start later.
+**Open.** The removed origin never knew its successor, its answer arrives only through a relay, or the removed nodes are a quorum of voters that include servers. For the first no fix exists: the process cannot tell its answers from those before the removal, with which it had to resume. For the last, the same rule would make an ordinary fleet await a new origin, and would not cover replaced servers.
+
+**Rejected.** By reasoning only:
+
+- To send the revoking record before the connection closes. It delays the revocation for a peer that may be hostile, and misses one that is stopped or cut off.
+- To commit new voters before a revocation. It needs the consent of the nodes that are to be revoked.
 - To refuse a command if the newest record lacks an entry of the operator's `revoked.crl`. It blocks fleets that share credentials, and other copies of the directory lack that entry.
 
-**Remedy.** Stop a revoked node, or block it at a firewall, before you replace a tracker's disk.
-
-**Tests.** `TestRevokedOriginIsNoQuorumForAnEmptiedTracker`, an expected failure.
+**Tests.** `TestOriginsAloneAreNoQuorumWithoutAnOriginThatJoinedLater`, `TestRestartedServerAwaitsAnOriginThatOnlyTheVoterKnows`, `TestEmptiedTrackerAwaitsTheSuccessorOfARevokedOrigin`. `TestRevokedOriginIsNoQuorumForAnEmptiedTracker` is an expected failure.

@@ -44,6 +44,9 @@ type tally struct {
 	answered, intact, continuous map[string]bool
 	// silentNonVoters are the other nodes that are not ephemeral, and have not answered.
 	silentNonVoters []string
+	// silentSuccessors are the origins among those, if the voters are only origins. With one of them, remove-node
+	// replaces the voters without a copy on any, so those that run again are no quorum.
+	silentSuccessors []string
 }
 
 func (p Poll) countAnswers() tally {
@@ -55,6 +58,9 @@ func (p Poll) countAnswers() tally {
 		} else if !p.Newest.Voters.HasName(node.Name) {
 			if !node.HasAnswered && !node.IsEphemeral {
 				count.silentNonVoters = append(count.silentNonVoters, node.Name)
+				if voters := p.Newest.Voters; node.IsOrigin && len(voters.ServerNames) == 0 && len(voters.OriginNames) < record.MaxVoterCount {
+					count.silentSuccessors = append(count.silentSuccessors, node.Name)
+				}
 			}
 			continue
 		}
@@ -69,7 +75,7 @@ func (p Poll) countAnswers() tally {
 // isCovered reports whether all of names are intact, and one disproves that they have all exited. A firewall
 // or a proxy can make a running node look exited, so trackers that have lost their disks do not rely on that.
 func (t tally) isCovered(names []string) bool {
-	return countPresent(names, t.intact) == len(names) && countPresent(names, t.continuous) > 0
+	return countPresent(names, t.intact) == len(names) && countPresent(names, t.continuous) > 0 && len(t.silentSuccessors) == 0
 }
 
 // checkQuorum succeeds if every origin is intact, and trusted has most servers or every server among the witnesses.
@@ -80,6 +86,8 @@ func (t tally) checkQuorum(trusted map[string]bool, trustCondition string) error
 	missing, serverCount := listMissing(names, t.answered), countPresent(t.ServerNames, trusted)
 	if len(missing) == 0 && countPresent(names, t.intact) < len(names) {
 		names, missing = append(names, t.silentNonVoters...), slices.Sorted(slices.Values(t.silentNonVoters))
+	} else {
+		names, missing = append(names, t.silentSuccessors...), append(missing, slices.Sorted(slices.Values(t.silentSuccessors))...)
 	}
 	hasWitnesses := t.areNamed && len(t.WitnessNames) > 0 &&
 		!slices.ContainsFunc(t.WitnessNames, func(name string) bool { return !trusted[name] && !slices.Contains(t.OriginNames, name) })
@@ -91,7 +99,7 @@ func (t tally) checkQuorum(trusted map[string]bool, trustCondition string) error
 	switch {
 	case t.IsEmpty():
 		return ErrNoNode
-	case len(missing) == 0, hasServers && countPresent(t.OriginNames, t.intact) == len(t.OriginNames):
+	case len(missing) == 0, hasServers && countPresent(t.OriginNames, t.intact) == len(t.OriginNames) && len(t.silentSuccessors) == 0:
 		return nil
 	default:
 		return fmt.Errorf("%s, and %d of %d nodes may hold a later command but have not answered: %s",
@@ -105,9 +113,9 @@ func (p Poll) ListAwaited() (names []string) {
 		count := p.countAnswers()
 		voters := slices.Concat(count.OriginNames, count.ServerNames)
 		if names = listMissing(voters, count.intact); len(names) > 0 && countPresent(voters, count.answered) == len(voters) {
-			names = append(names, count.silentNonVoters...)
+			return append(names, count.silentNonVoters...)
 		}
-		return names
+		return append(names, count.silentSuccessors...)
 	}
 	for _, node := range p.Nodes {
 		if !node.HasAnswered {

@@ -99,3 +99,19 @@ func TestUpgradeAwaitsNoRetiredNode(t *testing.T) {
 		require.NoError(t, poll.CheckOriginRecords(), "isEphemeral: %t", isEphemeral)
 	}
 }
+
+func TestOriginsAloneAreNoQuorumWithoutAnOriginThatJoinedLater(t *testing.T) {
+	poll := Poll{
+		Newest: record.State{Position: record.Position{Sequence: 1}, Voters: record.Voters{OriginNames: []string{"old"}, WitnessNames: []string{"old"}}},
+		Nodes:  []Node{{Name: "old", IsOrigin: true, HasAnswered: true}, {Name: "new", IsOrigin: true}, {Name: "pod", IsEphemeral: true}, {Name: "joined"}},
+	}
+	for _, isContinuous := range []bool{false, true} {
+		poll.Nodes[0].IsContinuous = isContinuous
+		require.ErrorContains(t, poll.CheckQuorum(), "have not answered: new")
+		require.ErrorContains(t, poll.CheckResumption(false), "have not answered: new")
+		require.Equal(t, []string{"new"}, poll.ListAwaited())
+	}
+	poll.Nodes[1].HasAnswered = true
+	require.NoError(t, poll.CheckQuorum())
+	require.NoError(t, poll.CheckResumption(false))
+}

@@ -118,8 +118,39 @@ func (g *gossip) buildPoll() witness.Poll {
 			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk, IsContinuous: !found.continuousAt.Before(g.startedAt),
 		})
 	}
+	poll.Nodes = append(poll.Nodes, g.listUnknownOrigins()...)
 	poll.Newest = g.ledger.GetNewest().GetState() // Read last: it includes the records of every answer.
 	return poll
+}
+
+// listJoinedOrigins returns the names of the known origins that are no voters, if the voters are only origins.
+func (g *gossip) listJoinedOrigins() (names []string) {
+	if voters := g.ledger.GetNewest().GetState().Voters; !voters.IsEmpty() && len(voters.ServerNames) == 0 {
+		for _, member := range g.peers.getFleet().ListMembers() {
+			if member.IsOrigin && !voters.HasName(member.Name) {
+				names = append(names, member.Name)
+			}
+		}
+	}
+	return names
+}
+
+// listUnknownOrigins returns the origins that only other origins have named, until this node has caught up. They may have joined while it was stopped.
+func (g *gossip) listUnknownOrigins() (nodes []witness.Node) {
+	if wakeup.IsClosed(g.recordConfirmed) {
+		return nil
+	}
+	var names []string
+	for _, value := range g.joinedOrigins.Range {
+		joined, _ := value.([]string)
+		names = append(names, joined...)
+	}
+	for _, name := range record.MergeNames(names) {
+		if _, isKnown := g.peers.getFleet().FindMember(name); !isKnown {
+			nodes = append(nodes, witness.Node{Name: name, IsOrigin: true, HasAnswered: !g.merged.findAnswer(name).answeredAt.Before(g.startedAt)})
+		}
+	}
+	return nodes
 }
 
 // listAwaitedPeers returns the peers whose answers poll lacks.

@@ -80,6 +80,8 @@ type gossip struct {
 	hasLoggedConflict         atomic.Bool
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
+	// joinedOrigins maps the name of an origin to the JoinedOriginNames of its last response.
+	joinedOrigins sync.Map
 }
 
 // newGossip returns a gossip without callPeer and listUnlistedPeers. Call it before the ledger can receive a record.
@@ -167,6 +169,9 @@ func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxA
 		g.logger.Debug("gossip exchange failed", "address", peer.Address, "error", err)
 		return nil
 	}
+	if peer.IsOrigin && request.GetMaxAnswerAgeMilliseconds() > 0 {
+		g.joinedOrigins.Store(peer.Name, response.GetJoinedOriginNames())
+	}
 	return response
 }
 
@@ -222,6 +227,9 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	}
 	if request.GetNeedsMembers() || request.MembersDigest != nil && g.session.IsConnected() && request.GetMembersDigest() != computeMembersDigest(g.peers.getFleet()) {
 		g.peers.encodeMembers(response)
+	}
+	if request.GetMaxAnswerAgeMilliseconds() > 0 && g.peers.getSelf().IsOrigin {
+		response.JoinedOriginNames = g.listJoinedOrigins()
 	}
 	if request.GetNeedsMoreAnswers() {
 		limit := min(request.GetForwardLimit(), maxCollectionDepth-1)

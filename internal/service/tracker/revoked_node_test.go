@@ -74,23 +74,36 @@ func TestRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker(t *testing.T) {
 	}
 }
 
+// resumeBesideRevokedOrigin returns why an emptied tracker, which hears only the revoked origin of an ephemeral fleet, does not resume.
+func resumeBesideRevokedOrigin(t *testing.T, isSuccessorKnown bool) error {
+	t.Helper()
+	f := newFixture(t)
+	revoked := f.startOrigin("old-origin")
+	revoked.identity = f.fleet.Issue(t, credentials.Identity{Role: credentials.RoleNode, Name: "old-origin"}).GetIdentity()
+	f.advance(minCatchUpTime)
+	f.runCommand()
+	revoked.isSilent = !isSuccessorKnown
+	f.startOrigin("new-origin")
+	f.advance(time.Minute)
+	f.revokeAndRemove(revoked)
+	confirmed := f.runCommand()
+
+	f.restartEmptied()
+	revoked.isSilent = false
+	err := f.checkResumptionWith(revoked)
+	require.NotNil(t, f.ledger.GetNewest())
+	require.False(t, f.ledger.GetNewest().Includes(confirmed))
+	return err
+}
+
+func TestEmptiedTrackerAwaitsTheSuccessorOfARevokedOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorContains(t, resumeBesideRevokedOrigin(t, true), "have not answered: new-origin")
+	})
+}
+
 func TestRevokedOriginIsNoQuorumForAnEmptiedTracker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		revoked := f.startOrigin("old-origin")
-		revoked.identity = f.fleet.Issue(t, credentials.Identity{Role: credentials.RoleNode, Name: "old-origin"}).GetIdentity()
-		f.advance(minCatchUpTime)
-		f.runCommand()
-		f.startOrigin("new-origin")
-		f.advance(time.Second)
-		f.revokeAndRemove(revoked)
-		confirmed := f.runCommand()
-
-		f.restartEmptied()
-		f.connect(revoked)
-		f.advance(time.Minute)
-		require.NotNil(t, f.ledger.GetNewest())
-		require.False(t, f.ledger.GetNewest().Includes(confirmed))
-		knownissue.ExpectFailure(t, "revoked and removed voters that keep running let an emptied tracker resume without a confirmed command", f.checkWitnessesSince(f.startedAt) == nil)
+		knownissue.ExpectFailure(t, "removed voters that keep running let an emptied tracker resume without a confirmed command", resumeBesideRevokedOrigin(t, false) == nil)
 	})
 }

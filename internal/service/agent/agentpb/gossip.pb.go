@@ -155,8 +155,10 @@ type GossipResponse struct {
 	NewestDigest []byte `protobuf:"bytes,61,opt,name=newest_digest,json=newestDigest,proto3" json:"newest_digest,omitempty"`
 	// No working tracker group has confirmed the peer's process, so the trackers may still take it for departed.
 	LacksGroupConfirmation bool `protobuf:"varint,62,opt,name=lacks_group_confirmation,json=lacksGroupConfirmation,proto3" json:"lacks_group_confirmation,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// From an origin, if the request has max_answer_age_milliseconds: the origins that it knows, and that are no voters of its record.
+	JoinedOriginNames []string `protobuf:"bytes,63,rep,name=joined_origin_names,json=joinedOriginNames,proto3" json:"joined_origin_names,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -266,6 +268,13 @@ func (x *GossipResponse) GetLacksGroupConfirmation() bool {
 	return false
 }
 
+func (x *GossipResponse) GetJoinedOriginNames() []string {
+	if x != nil {
+		return x.JoinedOriginNames
+	}
+	return nil
+}
+
 // Answer says when the records of a node were merged.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +353,7 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01\x12,\n" +
 	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswers\x12#\n" +
 	"\rforward_limit\x18\a \x01(\rR\fforwardLimitB\x11\n" +
-	"\x0f_members_digest\"\xf5\x03\n" +
+	"\x0f_members_digest\"\xa5\x04\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -357,7 +366,8 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x10empty_node_count\x18\t \x01(\rR\x0eemptyNodeCount\x12*\n" +
 	"\x11has_applied_patch\x18< \x01(\bR\x0fhasAppliedPatch\x12#\n" +
 	"\rnewest_digest\x18= \x01(\fR\fnewestDigest\x128\n" +
-	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmationJ\x04\b\x06\x10\a\"u\n" +
+	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmation\x12.\n" +
+	"\x13joined_origin_names\x18? \x03(\tR\x11joinedOriginNamesJ\x04\b\x06\x10\a\"u\n" +
 	"\x06Answer\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12)\n" +
 	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMilliseconds\x12#\n" +
