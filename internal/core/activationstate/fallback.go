@@ -106,13 +106,17 @@ func (v *View) replaceWithdrawnFallback() {
 	}
 }
 
-// replaceFailedFallback follows a failed revert with one to the next older good release that the server has run and retains.
+// replaceFailedFallback follows a failed revert with one to the next older good release that the server retains, or holds as the record's fallback.
 func (v *View) replaceFailedFallback() {
 	if v.Failure.RevertCause == "" || !v.config.RevertsOnFailure || !v.inputs.IsCaughtUp || v.IsRestored && v.IsPending(v.Selected) {
 		return
 	}
+	candidates := append([]Release{v.LastGood}, v.Retained...)
+	if pinned := newRelease(rollout.GetFallback(v.Channel)); pinned.Position.Compare(v.SkippedPosition) > 0 && !v.isWrongVariant(pinned) && !v.isBlockedFallback(pinned) {
+		candidates = append(candidates, pinned)
+	}
 	var next Release
-	for _, release := range append([]Release{v.LastGood}, v.Retained...) {
+	for _, release := range candidates {
 		isGood := release == v.LastGood && v.isLastResort(release, v.Failure.ReleasePosition) ||
 			slices.Contains(v.inputs.HeldDigests, release.ManifestDigest) && !v.isWithdrawn(release, v.Failure.ReleasePosition) &&
 				slices.ContainsFunc(v.Channel.PastRollouts, func(past record.PastRollout) bool { return past.IsGood && past.Release.Position == release.Position })

@@ -218,3 +218,29 @@ func TestServerThatHasRevertedBelowItsLastGoodReleaseReturnsToItAfterAMissedRoll
 	s.inputs.HeldDigests = append(s.inputs.HeldDigests, s.publishRelease("v5").ManifestDigest)
 	require.Equal(t, []string{"switch v5", "load v5", "switch v3", "load v3", "switch v2", "load v2"}, s.runActions())
 }
+
+func TestFailedRevertGoesOnToTheHeldFallbackOfAPlan(t *testing.T) {
+	for name, test := range map[string]struct {
+		isHeld, isBlocked bool
+		expected          []string
+	}{
+		"held":    {isHeld: true, expected: []string{"switch v1", "load v1"}},
+		"deleted": {expected: []string{}},
+		"blocked": {isHeld: true, isBlocked: true, expected: []string{}},
+	} {
+		s := newTestServer(Config{RevertsOnFailure: true})
+		s.config.RetainedCount = 2
+		fallback := s.channel.Active
+		s.publishRelease("v2")
+		s.runActions()
+		s.channel.Plan = &record.Plan{ReleasePosition: s.publishRelease("v3").Position, Fallback: fallback}
+		if test.isHeld {
+			s.inputs.HeldDigests = append(s.inputs.HeldDigests, fallback.ManifestDigest)
+		}
+		if test.isBlocked {
+			s.inputs.Assignment.BlockedPositions = []record.Position{fallback.Position}
+		}
+		s.failingActions = []string{"load v2", "load v3"}
+		require.Equal(t, append([]string{"switch v3", "load v3", "switch v2", "load v2"}, test.expected...), s.runActions(), name)
+	}
+}
