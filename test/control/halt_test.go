@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
@@ -151,4 +152,19 @@ func TestCordonOfTheFailedServersEndsAHalt(t *testing.T) {
 	delete(w.defects, "v2")
 	w.requireCommit(record.ActionCordon, w.cordonServers(w.listFailedNames("v2")...))
 	w.requireSuccess("v2")
+}
+
+func TestRetryOfALaterCanaryDefersNoRollback(t *testing.T) {
+	w, plan := newWorld(t, 1, func(config *activationstate.Config) { config.RevertsOnFailure = true }, 5), newRackPlan()
+	plan.Steps, plan.MaxFailureCount, plan.BakeDuration = nil, 1, time.Hour
+	w.defects["v2"], w.defects["v3"] = defect{kind: defectFailsHook, serverName: "r0-0"}, defect{kind: defectFailsHook}
+	w.deployUntilBaking(plan)
+	w.requireCommit(record.ActionStage, w.stageRelease("v3", record.Selector{Server: "r0-0"}))
+	w.runFor(time.Minute)
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.runFor(time.Minute)
+	require.Equal(t, rollout.ResultNone, w.findRollout("v2").Result)
+	w.servers[1].servedName = ""
+	w.runFor(time.Minute)
+	require.Equal(t, rollout.ResultRolledBack, w.findRollout("v2").Result)
 }

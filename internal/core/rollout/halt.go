@@ -116,7 +116,7 @@ func (p *pass) awaitsStep(rollout *Rollout, failure Failure) bool {
 func (p *pass) isFinal(rollout *Rollout, failure Failure) bool {
 	server := p.byName[failure.NodeName]
 	canRetry := server != nil && failure.Presence != PresenceLost && (server.IsReachable || server.SilentTime < LossTimeout) &&
-		server.Report.RunningPosition.Compare(rollout.Position) <= 0
+		!server.hasPassed(rollout.Position)
 	return failure.IsDefinite() && (!failure.IsRetrying || !canRetry)
 }
 
