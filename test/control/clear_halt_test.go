@@ -33,3 +33,18 @@ func TestClearHaltDoesNotApplyToAnUnstagedRelease(t *testing.T) {
 	w.runFor(time.Second)
 	require.Equal(t, []string{"r0-0"}, w.listFailedNames("v2"))
 }
+
+func TestClearHaltEndsNoBakeOfARestartingCanary(t *testing.T) {
+	for _, downtime := range []time.Duration{0, time.Second} {
+		w, plan := newWorld(t, 1, nil, 1, 2), newRackPlan()
+		w.deployUntilBaking(plan)
+		w.servers[0].stopProcess()
+		w.runFor(downtime)
+		w.requireCommit(record.ActionClearHalt, w.clearHalt)
+		w.runFor(5 * time.Second)
+		w.servers[0].startProcess()
+		w.runFor(plan.BakeDuration / 2)
+		require.Zero(t, w.findRollout("v2").StepIndex, "downtime %s", downtime)
+		w.requireSuccess("v2")
+	}
+}

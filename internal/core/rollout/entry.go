@@ -31,7 +31,7 @@ func (p *pass) applyClearHalt() {
 				delete(rollout.Entries, name)
 				continue
 			}
-			isUnreachable := entry.isMonitored() && (p.byName[name] == nil || !p.byName[name].IsReachable)
+			isUnreachable := entry.isMonitored() && (p.byName[name] == nil || !p.byName[name].IsReachable) && !p.hasDepartedWithoutFailure(name, entry)
 			if entry.Phase == PhaseObserved && entry.Cause == "" && (entry.IsSilent() || isUnreachable) && !p.isUnhealthy(rollout, name) {
 				entry.RecordPosition = record.Position{} // Its failure has ended, so isAcceptedFailure must be false.
 			}
@@ -41,6 +41,12 @@ func (p *pass) applyClearHalt() {
 			rollout.Entries[name] = entry
 		}
 	}
+}
+
+// hasDepartedWithoutFailure reports whether the server has exited cleanly after a successful activation, so that clear-halt has nothing to excuse.
+func (p *pass) hasDepartedWithoutFailure(nodeName string, entry Entry) bool {
+	server := p.byName[nodeName]
+	return entry.Phase == PhaseObserved && entry.Cause == "" && (entry.Presence == PresenceDeparted || server != nil && server.HasDeparted)
 }
 
 // isClearable reports whether clear-halt concerns the release: it is active or staged, or the active rollback has replaced it.
