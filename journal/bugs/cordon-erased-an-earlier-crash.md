@@ -6,10 +6,12 @@
 
 **Cause.** A regression of [an earlier fix](maintenance-under-a-cordon-failed-a-plan.md). The controller holds such a failure as a silence, which ends at the first report. The agent erased the fault that should have replaced it.
 
-**Fix.** The agent stores whether it is cordoned, and then records no fault. It reports an earlier one until `uncordon`. Under a cordon, the controller counts a fault or a lost disk that ends a silence from before the cordon, and a crash in a granted hook.
+**Fix.** The agent stores whether it is cordoned, and then records no fault. An earlier one outlasts the cordon. Under a cordon, the controller counts a fault or a lost disk that ends a silence from before the cordon, and a crash in a granted hook.
 
-**Rejected.** To let the agent decide alone: a server that is powered off just after `cordon` may not have the record. To count every earlier silence: a partition would then fail the plan.
+**Rejected.** To erase the earlier fault at `uncordon`, and rely on the controller: another tester lost the crash with a cordon within 5 s of it, and with emptied trackers. To count every earlier silence: a partition would then fail the plan.
 
 **Cost.** One field in the report and in the agent's state. A server that has died before its cordon needs `retry-hook` or `clear-halt` after `uncordon`.
 
-**Tests.** `TestReturnUnderACordonEndsOnlyASilenceWithoutACrash` and `TestCrashJustAfterACordonFailsNoPlan`.
+**Open.** A server that has not stored the cordon records its maintenance as a fault, which fails a good plan after `uncordon` unless `clear-halt` precedes that. This concerns one that is unreachable at `cordon`, is killed at the same moment, or returns to an earlier block snapshot. Its reports are the same as after a fault just before the cordon, and there is no common clock, so the fault counts. `TestCrashJustAfterACordonFailsNoPlan` and `TestMaintenanceOfAServerThatWasUnreachableAtItsCordonFailsNoPlan` are expected failures.
+
+**Tests.** `TestReturnUnderACordonEndsOnlyASilenceWithoutACrash` and `TestCordonErasesNoEarlierCrash`.

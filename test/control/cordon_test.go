@@ -9,6 +9,7 @@ import (
 	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestUncordonOfARetiredServerFailsNoPlan(t *testing.T) {
@@ -150,17 +151,24 @@ func TestReturnUnderACordonEndsOnlyASilenceWithoutACrash(t *testing.T) {
 }
 
 func TestCrashJustAfterACordonFailsNoPlan(t *testing.T) {
-	w := newWorld(t, 1, nil, 2, 1)
-	w.deployUntilBaking(newRackPlan())
-	w.servers[0].side = 1 // It does not receive the cordon.
-	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
-	w.servers[0].killProcess()
-	w.runFor(2 * rollout.SilenceTimeout)
-	w.servers[0].side = 0
-	w.servers[0].startProcess()
-	w.runFor(5 * time.Second)
-	w.requireCommit(record.ActionUncordon, w.cordonServers())
-	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+	findResult := func(receivesCordon bool) rollout.Result {
+		w := newWorld(t, 1, nil, 2, 1)
+		if w.deployUntilBaking(newRackPlan()); !receivesCordon {
+			w.servers[0].side = 1
+		}
+		if w.requireCommit(record.ActionCordon, w.cordonServers("r0-0")); receivesCordon {
+			w.waitUntil("the stored cordon", func() bool { return w.servers[0].disk.state.IsCordoned })
+		}
+		w.servers[0].killProcess()
+		w.runFor(2 * rollout.SilenceTimeout)
+		w.servers[0].side = 0
+		w.servers[0].startProcess()
+		w.runFor(5 * time.Second)
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		return w.waitForResult("v2")
+	}
+	require.Equal(t, rollout.ResultSucceeded, findResult(true))
+	knownissue.ExpectFailure(t, "a crash under a cordon counts if the server has not received the cordon", findResult(false) == rollout.ResultRolledBack)
 }
 
 func TestOnlyHealthChecksAfterUncordonFailAPlan(t *testing.T) {
@@ -201,4 +209,51 @@ func TestUncordonOfAServerThatWasStoppedAfterItsServiceFailsNoPlan(t *testing.T)
 	w.runFor(time.Second)
 	w.requireCommit(record.ActionUncordon, w.cordonServers())
 	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestCordonErasesNoEarlierCrash(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay             time.Duration
+		losesTrackerDisks bool
+	}{
+		"cordon before the silence timeout": {time.Second, false},
+		"emptied trackers":                  {2 * rollout.SilenceTimeout, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, nil, 1, 2)
+			w.deployUntilBaking(newRackPlan())
+			w.servers[0].killProcess()
+			w.runFor(test.delay)
+			w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+			w.runFor(2 * rollout.SilenceTimeout)
+			w.servers[0].startProcess()
+			if w.runFor(5 * time.Second); test.losesTrackerDisks {
+				w.restartTrackers(make([]trackerDisk, len(w.trackers)))
+			}
+			w.runFor(2 * rollout.LossTimeout)
+			w.requireCommit(record.ActionUncordon, w.cordonServers())
+			require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+		})
+	}
+}
+
+func TestMaintenanceOfAServerThatWasUnreachableAtItsCordonFailsNoPlan(t *testing.T) {
+	findResult := func(servedName string) rollout.Result {
+		w := newWorld(t, 1, nil, 3, 1)
+		cordoned := w.servers[0]
+		w.deployUntilBaking(newRackPlan())
+		cordoned.side = 1
+		w.waitUntil("the silence", func() bool { return w.findRollout("v2").Entries["r0-0"].IsSilent() })
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		cordoned.servedName = servedName
+		w.runFor(5 * time.Second)
+		cordoned.servedName = "v2"
+		w.runFor(5 * time.Second)
+		cordoned.side = 0
+		w.runFor(10 * time.Second)
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		return w.waitForResult("v2")
+	}
+	require.Equal(t, rollout.ResultSucceeded, findResult("v2"))
+	knownissue.ExpectFailure(t, "a health check that fails under a cordon counts if the server has not received the cordon", findResult("") == rollout.ResultRolledBack)
 }

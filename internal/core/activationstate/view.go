@@ -145,13 +145,12 @@ func (v *View) applyCommands() {
 	v.CommandPosition = getMaxPosition(v.CommandPosition, v.Channel.HookRetryPosition, v.Channel.HaltClearedPosition)
 }
 
-// applyCordon discards the failed checks and Fault at the end of a cordon. Until then
-// the server reports Fault, since only the controller knows whether that has preceded the cordon.
+// applyCordon discards the failed checks at the end of a cordon. Fault stays, since recordFault sets none under a cordon.
 func (v *View) applyCordon() {
 	wasCordoned := v.IsCordoned
 	if v.IsCordoned = v.inputs.Fleet.IsCordoned(v.config.Self.Name); wasCordoned && !v.IsCordoned {
 		v.isHealthOutdated = v.isHealthOutdated || v.health == rollout.HealthUnhealthy || v.failedCheckCount > 0
-		v.Fault, v.failedCheckCount = Failure{}, 0
+		v.failedCheckCount = 0
 	}
 }
 
