@@ -317,3 +317,41 @@ func TestQuickReturnWithAnEarlierDiskErasesNoCrash(t *testing.T) {
 	require.True(t, hasHalted(2*rollout.SilenceTimeout))
 	knownissue.ExpectFailure(t, "a crash does not count if the server returns with an earlier disk before it counts as silent", !hasHalted(time.Second))
 }
+
+func TestPartitionAfterAnExplainedRestoreFailsNoPlan(t *testing.T) {
+	w := newWorld(t, 1, func(config *activationstate.Config) {
+		config.HasActivationHook, config.HasPreActivationHook, config.HasHealthCheck = false, false, false
+	}, 1, 2)
+	canary := w.servers[0]
+	w.deployUntilBaking(newRackPlan())
+	backup := canary.disk
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.runFor(time.Second)
+	canary.killProcess()
+	w.runFor(2 * rollout.SilenceTimeout)
+	canary.disk, canary.isRestored = backup, true
+	canary.startProcess()
+	w.runFor(5 * time.Second)
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	w.runFor(5 * time.Second)
+	canary.side = 1
+	w.waitUntil("the silence", func() bool { return w.findRollout("v2").Entries["r0-0"].IsSilent() })
+	canary.side = 0
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
+}
+
+func TestSecondStartOnACopyOfTheDiskErasesNoCrash(t *testing.T) {
+	w := newWorld(t, 1, nil, 1, 2)
+	canary := w.servers[0]
+	w.deployUntilBaking(newRackPlan())
+	canary.killProcess()
+	w.runFor(2 * rollout.SilenceTimeout)
+	canary.side, canary.isRestored = 1, true
+	canary.startProcess()
+	w.runFor(3 * time.Second)
+	canary.stopProcess()
+	w.runFor(3 * time.Second)
+	canary.side = 0
+	canary.startProcess()
+	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
+}

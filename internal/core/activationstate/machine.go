@@ -44,8 +44,6 @@ type Machine struct {
 	// isLatestLoad is set once the service is known to have loaded no release after Current. State
 	// does not prove that, since the restore of a block snapshot is not detected.
 	isLatestLoad bool
-	// mayHaveLostFault is as in rollout.Report.
-	mayHaveLostFault bool
 	// isChannelRemoved is set while the confirmed record lacks the channel.
 	isChannelRemoved bool
 	// survivedPositions are those of the last activations whose hooks have succeeded since the last crash, newest first.
@@ -72,7 +70,7 @@ func Start(config Config, stored State, linkedID manifest.Digest, isRestored boo
 		m.LastGood = Release{ManifestDigest: cmp.Or(m.LastGood.GetID(), linkedID)} // The service may run it.
 	case isRestored && !m.IsRestored: // A false sign of a restore at every start must not hide a crash loop.
 		m.markRestored()
-		m.mayHaveLostFault = m.IsObserved && !m.HasExitedCleanly && !m.IsCordoned
+		m.MayHaveLostFault = m.IsObserved && !m.HasExitedCleanly && !m.IsCordoned
 	case m.HasExitedCleanly, m.HasUnconfirmedCrash:
 	case wasHookRunning && m.Current != m.LastGood && !m.IsRestored && !m.IsBelowFailure():
 		m.HasUnconfirmedCrash = true
@@ -210,7 +208,7 @@ func (m *Machine) markSucceeded() {
 	if m.AbandonedPosition = getMaxPosition(m.AbandonedPosition, m.LastGood.Position); m.Current.Position.Compare(m.AbandonedPosition) >= 0 {
 		m.AbandonedPosition = record.Position{}
 	}
-	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore, m.mayHaveLostFault = m.Current, Release{}, false, false, false
+	m.LastGood, m.Fallback, m.IsRestored, m.HasGrantSinceRestore, m.MayHaveLostFault = m.Current, Release{}, false, false, false
 	m.RejoinPosition, m.UnprovenPosition = record.Position{}, record.Position{}
 }
 

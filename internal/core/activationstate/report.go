@@ -20,7 +20,7 @@ func (v *View) GetReport() fleetstatus.ChannelReport {
 	report := fleetstatus.ChannelReport{
 		Name: v.config.Channel, Reason: v.explainState(), Health: v.getHealth(), AwaitedPosition: v.getAwaitedPosition(),
 		FailedRelease: v.Failure.ReleaseName, FailedPosition: v.Failure.ReleasePosition, FailureRecordPosition: v.Failure.RecordPosition,
-		Fault: v.Fault.Cause, FaultRecordPosition: v.Fault.RecordPosition, IsRetryAfterRepair: v.IsRetryAfterRepair, IsCordoned: v.IsCordoned, MayHaveLostFault: v.mayHaveLostFault,
+		Fault: v.Fault.Cause, FaultRecordPosition: v.Fault.RecordPosition, IsRetryAfterRepair: v.IsRetryAfterRepair, IsCordoned: v.IsCordoned, MayHaveLostFault: v.MayHaveLostFault,
 		AssignedRelease: cmp.Or(newRelease(v.Assigned), v.Current).Name, FallbackRelease: v.Fallback.Name, FailureBackup: rollout.FailureBackup(v.FailureBackup),
 	}
 	report.IsActivating = v.Attempt.NeedsGrant && v.Attempt.Release.Position == report.AwaitedPosition

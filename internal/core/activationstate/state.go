@@ -154,6 +154,8 @@ type State struct {
 	IsRetryAfterRepair bool `json:"is_retry_after_repair,omitzero"`
 	// IsRestored is set from the restore of a backup until an activation succeeds. The service may run any release meanwhile.
 	IsRestored bool `json:"is_restored,omitzero"`
+	// MayHaveLostFault is as in rollout.Report.
+	MayHaveLostFault bool `json:"may_have_lost_fault,omitzero"`
 	// HasGrantSinceRestore is set with IsRestored from the first granted attempt. UnprovenPosition then includes the controller's history.
 	HasGrantSinceRestore bool `json:"has_grant_since_restore,omitzero"`
 	// HasUnconfirmedCrash is set from a start during the first hook of Current until the controller answers. The disk may be a snapshot.

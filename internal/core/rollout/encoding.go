@@ -96,7 +96,7 @@ func encodeEntry(nodeName string, entry Entry) *trackerpb.RolloutEntry {
 		Cause: entry.Cause, RecordPosition: record.EncodeOptionalPosition(entry.RecordPosition), RevokedRetryPosition: record.EncodeOptionalPosition(entry.RevokedRetryPosition),
 		IsCanary: entry.IsCanary, IsLate: entry.IsLate, HasJoined: entry.HasJoined, IsExempt: entry.IsExempt, IsRetry: entry.IsRetry,
 		IsSelfGranted: entry.IsSelfGranted, HadRelease: entry.HadRelease, HasSwitched: entry.HasSwitched, HasLostDisk: entry.HasLostDisk, Labels: string(entry.Labels),
-		IsHalting: entry.IsHalting, IsRestoredSilence: entry.IsRestoredSilence, ReplacementCount: uint32(entry.ReplacementCount),
+		IsHalting: entry.IsHalting, IsRestoredSilence: entry.IsRestoredSilence, ReplacementCount: uint32(entry.ReplacementCount), HasReportedRestore: entry.HasReportedRestore,
 	}
 }
 
@@ -107,7 +107,7 @@ func decodeEntry(encoded *trackerpb.RolloutEntry) Entry {
 		IsCanary: encoded.GetIsCanary(), IsLate: encoded.GetIsLate(), HasJoined: encoded.GetHasJoined(), IsExempt: encoded.GetIsExempt(), IsRetry: encoded.GetIsRetry(),
 		IsSelfGranted: encoded.GetIsSelfGranted(), HadRelease: encoded.GetHadRelease(), HasSwitched: encoded.GetHasSwitched(), HasLostDisk: encoded.GetHasLostDisk(),
 		Labels: topology.Labels(encoded.GetLabels()), IsHalting: encoded.GetIsHalting(), ReplacementCount: int(encoded.GetReplacementCount()),
-		IsRestoredSilence: encoded.GetIsRestoredSilence(),
+		IsRestoredSilence: encoded.GetIsRestoredSilence(), HasReportedRestore: encoded.GetHasReportedRestore(),
 	}
 }
 

@@ -145,6 +145,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	entry = p.applyFailures(rollout, server, applyActivationProgress(rollout, server, p.applyUngrantedActivation(rollout, server, entry)))
 	if server.IsReachable {
 		entry = p.applySuccess(rollout, server, p.countReplacement(rollout, server, entry))
+		entry.HasReportedRestore = server.Report.MayHaveLostFault
 	} else if entry.Phase == PhaseGranted && server.Report.RunningPosition == rollout.Position && server.Report.IsHealthy() && server.HasDeparted {
 		entry.Phase = PhaseObserved // The report of the result has directly preceded the exit.
 	}

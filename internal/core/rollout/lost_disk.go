@@ -16,7 +16,7 @@ func hasReturnedWithEarlierDisk(rollout *Rollout, server *Server, entry Entry) b
 	hasSwitched := entry.Phase == PhaseObserved || entry.HasSwitched
 	return entry.HadRelease && server.Report.RunningName == "" ||
 		hasSwitched && entry.IsSilent() && server.Report.RunningPosition.Compare(rollout.Position) < 0 ||
-		entry.Phase == PhaseObserved && entry.IsSilent() && server.Report.MayHaveLostFault && rollout.Result == ResultNone
+		entry.Phase == PhaseObserved && entry.IsSilent() && server.Report.MayHaveLostFault && !entry.HasReportedRestore && rollout.Result == ResultNone
 }
 
 // mayHaveLostFailure reports whether both server and the trackers may have lost the evidence of a failure in rollout.

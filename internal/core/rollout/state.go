@@ -85,6 +85,8 @@ type Entry struct {
 	IsRestoredSilence bool
 	// HasLostDisk is set in PhaseUnknown if the server has reported an empty disk to a rollout that LacksHistory.
 	HasLostDisk bool
+	// HasReportedRestore is Report.MayHaveLostFault of the last pass that has reached the server. That restore explains no later silence.
+	HasReportedRestore bool
 	// Labels lets a removed server count in its step. It is empty once the server can fail no plan.
 	Labels topology.Labels
 	// IsSelfGranted is set if an agent that predates the controller has started the activation. After its upgrade, it needs a slot to continue.

@@ -333,7 +333,7 @@ type ChannelDetails struct {
 	FailureBackup []byte `protobuf:"bytes,140,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
 	// The record that the server has applied has its cordon, so health and fault may result from maintenance.
 	IsCordoned bool `protobuf:"varint,150,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
-	// The process has started on a copy of the disk, which shows no clean exit of an observed server, and no activation has succeeded since.
+	// A process has started on a copy of the disk, which shows no clean exit of an observed server, and no activation has succeeded since.
 	MayHaveLostFault bool `protobuf:"varint,151,opt,name=may_have_lost_fault,json=mayHaveLostFault,proto3" json:"may_have_lost_fault,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -215,6 +215,8 @@ type RolloutEntry struct {
 	ReplacementCount uint32 `protobuf:"varint,20,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
 	// Only a FailureBackup shows that the server is lost.
 	IsRestoredSilence bool `protobuf:"varint,21,opt,name=is_restored_silence,json=isRestoredSilence,proto3" json:"is_restored_silence,omitempty"`
+	// The last report of the server had may_have_lost_fault.
+	HasReportedRestore bool `protobuf:"varint,22,opt,name=has_reported_restore,json=hasReportedRestore,proto3" json:"has_reported_restore,omitempty"`
 	// record_position of a retry that has ended without a result.
 	RevokedRetryPosition *recordpb.Position `protobuf:"bytes,30,opt,name=revoked_retry_position,json=revokedRetryPosition,proto3" json:"revoked_retry_position,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -387,6 +389,13 @@ func (x *RolloutEntry) GetReplacementCount() uint32 {
 func (x *RolloutEntry) GetIsRestoredSilence() bool {
 	if x != nil {
 		return x.IsRestoredSilence
+	}
+	return false
+}
+
+func (x *RolloutEntry) GetHasReportedRestore() bool {
+	if x != nil {
+		return x.HasReportedRestore
 	}
 	return false
 }
@@ -1166,7 +1175,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xef\x05\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xa1\x06\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
@@ -1191,7 +1200,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\n" +
 	"is_halting\x18\x13 \x01(\bR\tisHalting\x12+\n" +
 	"\x11replacement_count\x18\x14 \x01(\rR\x10replacementCount\x12.\n" +
-	"\x13is_restored_silence\x18\x15 \x01(\bR\x11isRestoredSilence\x12S\n" +
+	"\x13is_restored_silence\x18\x15 \x01(\bR\x11isRestoredSilence\x120\n" +
+	"\x14has_reported_restore\x18\x16 \x01(\bR\x12hasReportedRestore\x12S\n" +
 	"\x16revoked_retry_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x14revokedRetryPositionJ\x04\b\f\x10\r\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
