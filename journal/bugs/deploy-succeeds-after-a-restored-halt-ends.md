@@ -11,3 +11,5 @@
 **Cost.** A true success that emptied trackers have restored waits for such a server too, even one that cannot download, until it is cordoned. Meanwhile the release is a rollback target only if it runs on half of the observed servers.
 
 **Tests.** `TestEndOfARestoredHaltIsNoSuccessWhileServersArePending` and `TestPendingServersDiscreditARestoredSuccessOnlyIfTheyAreMostServers`.
+
+**Open.** The fix omits a channel's first release, whose pending servers have no earlier one. They report the same as servers that join after a true success, which must not withdraw that. No fix was built. `TestEndOfARestoredHaltIsNoSuccessWhileServersAwaitTheirFirstRelease` is an expected failure.

@@ -10,6 +10,7 @@ import (
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/test/knownissue"
 )
 
 func TestEndOfARestoredHaltIsNoSuccessWhileServersArePending(t *testing.T) {
@@ -73,4 +74,14 @@ func TestPendingServersDiscreditARestoredSuccessOnlyIfTheyAreMostServers(t *test
 		state.Result, state.LacksHistory = rollout.ResultSucceeded, true
 		require.Equal(t, isGood, snapshot.DescribeRollout(record.DefaultChannel, v2).DescribeReplacement(v3).IsGood, states)
 	}
+}
+
+func TestEndOfARestoredHaltIsNoSuccessWhileServersAwaitTheirFirstRelease(t *testing.T) {
+	snapshot := newFleetSnapshot(record.Channel{Active: v2}, "sfhhhhh")
+	state := fixture.EditRollout(snapshot, v2)
+	state.Result, state.LacksHistory, state.HaltingCount = rollout.ResultSucceeded, true, 1
+	require.Equal(t, fleetstatus.OutcomeFailed, snapshot.DescribeRollout(record.DefaultChannel, v2).Outcome)
+	state.Halt, state.HaltingCount, state.Entries["server-1"] = rollout.HaltNone, 0, rollout.Entry{Phase: rollout.PhaseExcused}
+	knownissue.ExpectFailure(t, "the success of emptied trackers on one server counts again once the restored halt has ended",
+		snapshot.DescribeRollout(record.DefaultChannel, v2).Outcome == fleetstatus.OutcomeSucceeded)
 }
