@@ -257,3 +257,19 @@ func TestMaintenanceOfAServerThatWasUnreachableAtItsCordonFailsNoPlan(t *testing
 	require.Equal(t, rollout.ResultSucceeded, findResult("v2"))
 	knownissue.ExpectFailure(t, "a health check that fails under a cordon counts if the server has not received the cordon", findResult("") == rollout.ResultRolledBack)
 }
+
+func TestRetryUnderACordonRunsAfterUncordon(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 5), newRackPlan()
+	plan.Steps, plan.MaxFailureCount, plan.BakeDuration = nil, 1, time.Hour
+	w.deployUntilBaking(plan)
+	w.servers[0].servedName = ""
+	w.waitUntil("the failure", func() bool { return len(w.listFailedNames("v2")) == 1 })
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.requireCommit(record.ActionRetryHook, retryHooks)
+	w.runFor(10 * time.Second)
+	require.Empty(t, w.servers[0].servedName)
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	w.runFor(time.Minute)
+	require.Equal(t, "v2", w.servers[0].servedName)
+	require.Empty(t, w.listFailedNames("v2"))
+}
