@@ -8,6 +8,8 @@
 
 **Fix.** Every source, and the credential providers of S3, use HTTP/1.1.
 
-**Cost.** One TLS handshake for each parallel request to such a store. One that offers only HTTP/2 is unreachable.
+**Related.** With HTTP/1.1, each retry of any source took another idle connection that had stalled too. Those now close after 5 s, before any request times out.
 
-**Tests.** `TestRequestsShareNoHTTP2Connection`.
+**Cost.** One TLS handshake for each parallel request to such a store. One that offers only HTTP/2 is unreachable. A read after 5 s without one needs a new connection.
+
+**Tests.** `TestRequestsShareNoHTTP2Connection`, `TestRetryAfterATimeoutUsesNoConnectionThatWasIdleBeforeIt`.

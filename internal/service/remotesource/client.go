@@ -66,6 +66,8 @@ func configureTransport(transport *http.Transport) {
 		transport.TLSClientConfig.NextProtos = nil
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
+	// Idle connections may have stalled together with one that times out, so none outlasts the shortest timeout.
+	transport.IdleConnTimeout = bodyTimeout / 2
 }
 
 // isSameOrigin reports whether target may receive the credentials for origin. It may upgrade HTTP to HTTPS on their default ports.
