@@ -1,6 +1,7 @@
 package remotesource
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (b *blob) requestFromTarget(ctx context.Context, target *url.URL, offset in
 	}
 	temporary := findTemporaryError(err)
 	if temporary != nil && temporary.retryDelay == 0 && ctx.Err() == nil && time.Since(b.client.getProgressTime()) >= bodyTimeout {
-		b.renewTarget(ctx)
+		err = cmp.Or(b.renewTarget(ctx), err)
 	}
 	if body != nil || ctx.Err() != nil || temporary != nil {
 		return body, err
@@ -108,13 +109,19 @@ func (b *blob) requestFromTarget(ctx context.Context, target *url.URL, offset in
 }
 
 // renewTarget asks url for another redirectTarget during an outage, at most once in bodyTimeout. After a failure, the present one stays.
-func (b *blob) renewTarget(ctx context.Context) {
+// It returns only a permanent error, or one with a delay, which httpClient repeats to the other reads without a request.
+func (b *blob) renewTarget(ctx context.Context) error {
 	b.resolveMutex.Lock()
 	defer b.resolveMutex.Unlock()
-	if time.Since(b.renewalTime) >= bodyTimeout {
-		_ = b.requestTargetLocked(ctx) // The caller reports the failure of the present target.
-		b.renewalTime = time.Now()
+	if time.Since(b.renewalTime) < bodyTimeout {
+		return nil
 	}
+	err := b.requestTargetLocked(ctx)
+	if temporary := findTemporaryError(err); err != nil && (temporary == nil || temporary.retryDelay > 0) {
+		return err
+	}
+	b.renewalTime = time.Now()
+	return nil
 }
 
 // resolveTarget sets redirectTarget, if that is nil and expectsRedirect is set, and returns it.

@@ -42,6 +42,9 @@ func TestOutageOfARedirectTargetCostsOneRequestInEachBodyTimeout(t *testing.T) {
 		case "/resolve":
 			resolveCount.Add(1)
 			http.Redirect(writer, request, targetPath.Load().(string), http.StatusFound)
+		case "/limited":
+			writer.Header().Set("Retry-After", "3600")
+			writer.WriteHeader(http.StatusTooManyRequests)
 		case "/failing":
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		default:
@@ -61,6 +64,13 @@ func TestOutageOfARedirectTargetCostsOneRequestInEachBodyTimeout(t *testing.T) {
 	targetPath.Store("/working")
 	content.renewalTime = time.Time{}
 	require.NoError(t, content.readRange(t.Context(), 0, make([]byte, 1)))
+
+	limited := &blob{client: newHTTPClient(origin), url: &url.URL{Scheme: "http", Host: origin.Host, Path: "/limited"}}
+	limited.redirectTarget.Store(&url.URL{Scheme: "http", Host: origin.Host, Path: "/failing"})
+	for range 2 {
+		_, err := limited.requestRange(t.Context(), 0, 1)
+		require.Positive(t, findTemporaryError(err).retryDelay, "each read obeys the delay of the hub")
+	}
 }
 
 func TestDelayOfAHubOrATokenEndpointIsObeyed(t *testing.T) {
