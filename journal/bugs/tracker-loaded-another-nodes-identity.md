@@ -6,7 +6,8 @@
 
 **Cause.** A reload compared names only in an agent or an origin, which bind a node name.
 
-**Fix.** No process changes from one named node certificate to another name. A change from or to the shared certificate still applies.
+**Fix.** A process that has started with a named node certificate takes no other name. The first fix kept the first name that it had loaded, and a second tester showed that a mistaken first copy could then not be corrected.
+A tracker that has started with the shared certificate has no name to compare, and accepts any until its restart.
 
 **Test.** `TestRunningTrackerIgnoresTheIdentityOfAnotherNode`.
 

@@ -14,7 +14,7 @@ import (
 )
 
 // ErrCertificateInUse reports a revocation that would disconnect more than one server.
-var ErrCertificateInUse = errors.New("a revocation is permanent; give them new certificates first, or use --force")
+var ErrCertificateInUse = errors.New("a revocation is permanent; give them new certificates first, and restart a tracker whose name changes, or use --force")
 
 // RevokeCertificates makes the fleet refuse the certificates of targets, each of which is a serial or the name of a holder.
 func (o *Operator) RevokeCertificates(ctx context.Context, authority *credentials.Authority, targets []string, isForced bool) (*record.Record, error) {

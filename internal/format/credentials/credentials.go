@@ -59,6 +59,7 @@ type Credentials struct {
 	keyPair       *keyPair
 	identityInfo  fs.FileInfo // of the file that keyPair came from; nil if it is only in memory
 	nodeName      string      // set by BindNodeName
+	initialName   string      // of the first keyPair
 
 	revocations revocationSet
 	// lastIssued is the last certificate whose signature verifyIssuer has checked. Most fleets share one among their nodes.
@@ -142,8 +143,10 @@ func (c *Credentials) readIdentity() error {
 	if previous := c.keyPair; previous != nil && previous.identity.Role != identity.Role {
 		return fmt.Errorf("%s has the role %s, expected %s", IdentityFile, identity.Role, previous.identity.Role)
 	}
-	if previous := c.keyPair; previous != nil && identity.Role == RoleNode && identity.Name != "" && previous.identity.Name != "" && identity.Name != previous.identity.Name {
-		return fmt.Errorf("%s is that of node %q, expected %q", IdentityFile, identity.Name, previous.identity.Name)
+	if c.keyPair == nil {
+		c.initialName = identity.Name
+	} else if identity.Role == RoleNode && identity.Name != "" && c.initialName != "" && identity.Name != c.initialName {
+		return fmt.Errorf("%s is that of node %q, expected %q", IdentityFile, identity.Name, c.initialName)
 	}
 	if c.nodeName != "" && identity.CheckNodeName(c.nodeName) != nil {
 		return fmt.Errorf("%s is not valid for node %q", IdentityFile, c.nodeName)

@@ -31,11 +31,19 @@ func TestRunningTrackerIgnoresTheIdentityOfAnotherNode(t *testing.T) {
 	require.NoError(t, Init(directory))
 	authority, err := LoadAuthority(filepath.Join(directory, OperatorDirectory), "")
 	require.NoError(t, err)
-	running, err := Load(filepath.Join(directory, NodeDirectory))
-	require.NoError(t, err)
-	for _, name := range []string{"tracker-1", "server-1"} {
-		_, err := authority.ReplaceIdentity(filepath.Join(directory, NodeDirectory), Identity{Role: RoleNode, Name: name}, DefaultLifetime)
+	nodeDirectory := filepath.Join(directory, NodeDirectory)
+	replaceIdentity := func(name string) {
+		_, err := authority.ReplaceIdentity(nodeDirectory, Identity{Role: RoleNode, Name: name}, DefaultLifetime)
 		require.NoError(t, err)
-		require.Equal(t, "tracker-1", running.GetIdentity().Name)
 	}
+	startedShared, err := Load(nodeDirectory)
+	require.NoError(t, err)
+	for _, name := range []string{"server-1", "tracker-1"} {
+		replaceIdentity(name)
+		require.Equal(t, name, startedShared.GetIdentity().Name, "a mistaken first copy can be corrected")
+	}
+	startedNamed, err := Load(nodeDirectory)
+	require.NoError(t, err)
+	replaceIdentity("server-1")
+	require.Equal(t, "tracker-1", startedNamed.GetIdentity().Name)
 }
