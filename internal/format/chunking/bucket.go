@@ -91,6 +91,9 @@ func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 	if err == nil {
 		err = addObjects(listing, paths, included, objects, listedAt)
 	}
+	if err == nil && len(paths) == 1 && len(objects) == 1 && len(listing.files) == 0 { // as in listSingleFile
+		return fmt.Errorf("%s is a single file, and is excluded", b)
+	}
 	if err == nil && !listing.options.AllowsIncomplete {
 		err = TrackRetries(ctx, func(ctx context.Context) error { return b.checkUnlistedCheckpoints(ctx, objects, included) })
 	}

@@ -261,3 +261,12 @@ func TestKeyLimitDoesNotCountImpliedDirectories(t *testing.T) {
 	_, err = ListBucket(ctx, &generatedBucket{keyCount: MaxListedKeyCount + 1, keyFormat: "logs/%d"}, options)
 	require.ErrorContains(t, err, "more than 1000000 keys")
 }
+
+func TestBucketWhoseOnlyFileIsExcludedIsRefused(t *testing.T) {
+	bucket, options := &memoryBucket{contents: map[string]string{"config.json": "{}"}}, ListOptions{Excludes: []string{"*.json"}}
+	_, err := ListBucket(t.Context(), bucket, options)
+	require.ErrorContains(t, err, "is a single file, and is excluded")
+	bucket.contents["model"] = "weights"
+	_, err = ListBucket(t.Context(), bucket, options)
+	require.NoError(t, err)
+}

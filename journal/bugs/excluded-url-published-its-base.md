@@ -1,0 +1,13 @@
+# An excluded file from a URL published its base
+
+**Found by.** A model, as an independent tester, with real processes.
+
+**How it showed.** `publish URL --base v1` with an `--exclude` that matched the only file exited with 0, and activated the files of `v1` under the new name.
+
+**Cause.** Only a local single file was checked after the exclusions.
+
+**Fix.** A remote source whose only entry is an excluded file is refused too.
+
+**Cost.** None.
+
+**Tests.** `TestBucketWhoseOnlyFileIsExcludedIsRefused`.
