@@ -21,6 +21,10 @@ type peerHolding struct {
 
 func (h peerHolding) hasConsent() bool { return h.peer.IsOrigin && h.IsEvictedWithConsent }
 
+func (h peerHolding) hasConsentFor(own *replica.Holding) bool {
+	return h.peer.IsOrigin && h.HasConsentFor(own)
+}
+
 // canReplace reports whether the peer keeps h as long as this origin would keep own. The activation
 // of a release that state has staged may expire both, and another origin keeps its copy until then, unless that needs a lease.
 func (h peerHolding) canReplace(own *replica.Holding, state record.State) bool {
@@ -75,7 +79,7 @@ func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest
 		for index := range retained {
 			if own := &retained[index]; own.ManifestDigest == digest {
 				isRetained, isReplicated = true, isReplicated && slices.ContainsFunc(holdings, func(holding peerHolding) bool {
-					return holding.hasConsent() && holding.Channel == own.Channel || holding.canReplace(own, plan.State)
+					return holding.hasConsentFor(own) || holding.canReplace(own, plan.State)
 				})
 			}
 		}
@@ -92,9 +96,8 @@ func (o *Origin) listReplicated(ctx context.Context) (manifestDigests []manifest
 // confirmReplicated implements piecestore.Options.ConfirmReplicated.
 func (o *Origin) confirmReplicated(ctx context.Context, manifestDigest manifest.Digest) (endEviction func()) {
 	holdings := slices.DeleteFunc(o.surveyAllPeers(ctx), func(holding peerHolding) bool { return holding.ManifestDigest != manifestDigest })
-	// A consent covers only the channels for which its origin has retained the release.
 	retained := slices.DeleteFunc(o.listRetainedCopies(manifestDigest), func(own replica.Holding) bool {
-		return slices.ContainsFunc(holdings, func(holding peerHolding) bool { return holding.hasConsent() && holding.Channel == own.Channel })
+		return slices.ContainsFunc(holdings, func(holding peerHolding) bool { return holding.hasConsentFor(&own) })
 	})
 	if len(retained) == 0 && slices.ContainsFunc(holdings, peerHolding.hasConsent) {
 		return o.beginConsentedEviction(manifestDigest)

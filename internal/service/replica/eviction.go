@@ -278,15 +278,17 @@ func (s *Set) surveyOrigins(ctx context.Context, release *Holding, isBlocked boo
 // needsLastCopy reports whether some node must keep a release that this server retains as local.
 // It is false if --allow-eviction or --retain-releases gives the release up.
 func (o originSurvey) needsLastCopy(local []Holding) bool {
-	// A consent covers only the channels for which its origin has retained the release.
 	hasConsent := func(holding Holding) bool {
-		return slices.ContainsFunc(o.holdings, func(other Holding) bool { return other.IsEvictedWithConsent && other.Channel == holding.Channel })
+		return slices.ContainsFunc(o.holdings, func(other Holding) bool { return other.HasConsentFor(&holding) })
+	}
+	isUnknownToOrigins := func(own Holding) bool {
+		return !hasConsent(own) && slices.ContainsFunc(o.holdings, func(other Holding) bool { return other.Channel == own.Channel })
 	}
 	retained := slices.DeleteFunc(slices.Clone(o.holdings), hasConsent)
 	switch {
 	case slices.ContainsFunc(retained, func(holding Holding) bool { return holding.isNeeded }):
 		return true
-	case o.hasEveryAnswer && len(retained) == 0:
+	case o.hasEveryAnswer && len(retained) == 0 && !slices.ContainsFunc(local, isUnknownToOrigins):
 		return false
 	}
 	// A local lease counts even if its origin has answered, since earlier versions never set is_needed.

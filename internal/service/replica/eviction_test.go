@@ -14,6 +14,7 @@ import (
 
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
@@ -225,6 +226,17 @@ func TestEvictionAsksAnOriginLastOnceItsRereadHasTimedOut(t *testing.T) {
 		holders[1].isDamaged.Store(true)
 		require.NoError(t, server.evictRelease(t.Context()), name)
 	}
+}
+
+func TestConsentGivesUpNoCommitThatItsOriginHasMissed(t *testing.T) {
+	newHolding := func(sequence uint64, hasConsent bool) Holding {
+		return Holding{Release: record.Release{Position: record.Position{Generation: 1, Sequence: sequence}}, IsEvictedWithConsent: hasConsent, isNeeded: true}
+	}
+	survey := originSurvey{holdings: []Holding{newHolding(2, true)}, hasEveryAnswer: true}
+	require.False(t, survey.needsLastCopy([]Holding{newHolding(2, false), newHolding(1, false)}))
+	require.True(t, survey.needsLastCopy([]Holding{newHolding(3, false), newHolding(2, false)}), "this server has the later commit")
+	survey.holdings = append(survey.holdings, newHolding(3, false))
+	require.True(t, survey.needsLastCopy([]Holding{newHolding(2, false)}), "another origin has the later commit")
 }
 
 func TestConsentInOneChannelGivesUpNoLastCopyOfAnother(t *testing.T) {

@@ -55,6 +55,12 @@ func (h *Holding) IsCurrentIn(state record.State) bool {
 	return newest != nil && h.RecordPosition.Compare(newest.Position) >= 0
 }
 
+// HasConsentFor reports whether the consent of h covers other, which has the same manifest.
+// It covers no other channel, and no later commit, which the origin of h may have missed.
+func (h *Holding) HasConsentFor(other *Holding) bool {
+	return h.IsEvictedWithConsent && h.Channel == other.Channel && h.Position.Compare(other.Position) >= 0
+}
+
 // IsBoundIn reports whether the signed state binds the name of the release to its manifest.
 func (h *Holding) IsBoundIn(state record.State) bool {
 	binding, _ := state.Names.FindBinding(h.Channel, h.Name)
