@@ -14,4 +14,6 @@ A later tester restarted that origin between two variants, and they were split a
 **Cost and limits.** With several origins, one more connection and measurement for each that is asked; an unreachable one adds up to 5 s. The selected origin may evict for a variant that would have fitted on another.
 A variant can be uploaded twice. If the origin is down at the end, or refuses, the commit does not wait for it. It then needs free space, or a lower `--retain-releases`, as for any release that was uploaded elsewhere.
 
+**Open.** If that origin is down at the commit, and smaller ones have taken one variant each, no origin holds the whole release. Waiting for it would block the publication, and was not tried. `TestOriginWithRoomThatWasDownAtTheCommitReceivesAllVariants` is the expected failure.
+
 **Tests.** `TestLaterVariantFollowsTheFirstToTheOriginWithRoom`, `TestEarlierVariantFollowsTheLastToTheOriginWithRoom`, `TestVariantIsRedirectedToTheOriginWithRoomForAll`.
