@@ -5,13 +5,21 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A second origin refused `--allow-eviction` despite room | Its copy of the first variant counted as used and as needed. | The earlier variants that it has count as available. | `TestSecondOriginCountsItsCopyOfAnEarlierVariantOnce` |
-| An origin without room for all variants received the consent | Its partial copy of the first variant counted as evictable, and again as uploaded. | The command names the earlier variants, and the origin counts their space once. An origin of an earlier version omits it. | `TestSpaceOfANamedUploadIsAvailableOnce` |
+| An origin without room for all variants received the consent | Its partial copy of the first variant counted as evictable, and again as uploaded. | The command names the earlier variants, and the origin counts their space once. An origin of an earlier version omits it. | `TestSpaceOfANamedUploadIsAvailableOnce`, `TestOriginThatTakesOverCountsAnEarlierVariantAsAvailable` |
 | A refusal of `--allow-eviction` despite room, after a killed publication had lapsed | The objection from before the lapse was cached. | Only a consent is cached. | `TestVariantsEvictOnceAKilledPublicationHasLapsed` |
 | The same for variants that reuse a plan's fallback | The fallback and earlier canaries counted as evictable. | They count as pinned, as on the origin. | `TestVariantsThatReuseTheFallbackOfAPlanEvict` |
 | The first variant evicted last copies, and the second was refused | Each upload pins the bases of the later variants. | Each variant must fit with the earlier ones and those bases. | `TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease` |
 | The same with a `--base` older than the eight recent releases | The check fetched only the manifests that the record lists. | It fetches those of the base too. | `TestLaterBasesCountBeyondTheRecentReleases` |
 | The same if only the last variant needed the space of its own base | The origin pins that base until every hash has arrived, and refused a write that came earlier. | If the upload may evict its base, the origin holds that write back and asks for the hashes. | `TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided`, `TestLastVariantEvictsTheRestOfItsBase`, `TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease` |
+| The same after that fix, on Btrfs, on overlayfs or with an origin of an earlier version | Such an origin frees no pack of which the variant keeps a piece, or does not hold the write back. | The own base counts as needed unless the origin answers with `frees_replaced_pieces`. | `TestOwnBaseOfAVariantCountsUnlessTheOriginFreesReplacedPieces`, `TestOnlyAFileSystemWithHolesFreesSinglePieces` |
 
-**Rejected.** The first fix of the last row counted each variant's own base as needed. That refused variants which fit, and left the same race in a `publish --base` without variants.
+**Open.** Both remedies were rejected by reasoning, and not tried.
 
-**Cost and limits.** With `--allow-eviction` and a `--base` that is only a rollback release, an upload that cannot fit is refused only once its source is hashed. An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.
+| Bug | Rejected remedy | Expected failure |
+|---|---|---|
+| On Btrfs or overlayfs, a variant that shares pieces with a rollback release other than its base keeps their packs, which the check counts as available. | Counting each such release as needed forbids every eviction if all releases share one small file. | `TestMeasuredSpaceOnBtrfsSufficesForAnUploadThatSharesPiecesWithARollbackRelease` |
+| An origin of an earlier version that takes over a later variant counts its copy of an earlier one twice, and gets no consent. | Adding that variant's size in the command restores the consent without room, and so loses last copies. | `TestOriginOfAnEarlierVersionThatTakesOverMayEvictForVariants` |
+
+**Rejected.** The first fix of the pinned base counted each variant's own base as needed on every origin. That refused variants which fit, and left the same race in a `publish --base` without variants.
+
+**Cost and limits.** Without `frees_replaced_pieces`, which a pack with a hard link also prevents, variants that fit only without their own base are refused. With `--allow-eviction` and a `--base` that is only a rollback release, an upload that cannot fit is refused only once its source is hashed. An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.

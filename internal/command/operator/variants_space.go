@@ -122,7 +122,7 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 		return "", err
 	}
 	kept := p.omitEvictable(recorded) // space includes the space of the others.
-	neededBytes, availableBytes := p.measurePeakVariantBytes(recorded, kept), space.AvailableBytes
+	neededBytes, availableBytes := p.measurePeakVariantBytes(recorded, kept, space.FreesReplacedPieces), space.AvailableBytes
 	if neededBytes <= availableBytes {
 		return "", nil
 	}
@@ -131,8 +131,9 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 }
 
 // measurePeakVariantBytes returns the most space beside kept that the uploads need, each together with the earlier
-// ones and the bases of the later ones, which it pins. recorded are the manifests that the origin has.
-func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest) (peakBytes int64) {
+// ones and the bases of the later ones, which it pins. Its own base counts too, unless freesReplacedPieces.
+// recorded are the manifests that the origin has.
+func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest, freesReplacedPieces bool) (peakBytes int64) {
 	recordedByDigest := map[manifest.Digest]*manifest.Manifest{}
 	for _, release := range recorded {
 		recordedByDigest[release.ComputeDigest()] = release
@@ -140,7 +141,11 @@ func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest)
 	for index, variant := range p.variants {
 		pinned := slices.Clone(p.spaceCheck.manifests[:index+1])
 		if variant.baseRelease != nil {
-			for _, digest := range variant.listLaterBaseDigests() {
+			baseDigests := variant.listLaterBaseDigests()
+			if !freesReplacedPieces {
+				baseDigests = append(baseDigests, variant.baseRelease.ManifestDigest)
+			}
+			for _, digest := range baseDigests {
 				if base := recordedByDigest[digest]; base != nil {
 					pinned = append(pinned, base)
 				}

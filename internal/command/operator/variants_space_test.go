@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload"
+	"rackswarm/test/knownissue"
 )
 
 // fullBackend has no space, even after every eviction.
@@ -23,17 +24,75 @@ func (fullBackend) MeasureSpace(retention.EvictionConsent, ...manifest.Digest) u
 	return upload.Space{}
 }
 
-func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {
-	t.Parallel()
-	const sizeBytes = 1 << 20
+// takeoverBackend has room for one variant of sizeBytes beside its copy of another.
+type takeoverBackend struct {
+	fullBackend
+
+	sizeBytes            int64
+	knowsUploadedDigests bool
+}
+
+func (b takeoverBackend) MeasureSpace(_ retention.EvictionConsent, uploadedDigests ...manifest.Digest) upload.Space {
+	if b.knowsUploadedDigests && len(uploadedDigests) > 0 {
+		return upload.Space{AvailableBytes: 2 * b.sizeBytes}
+	}
+	return upload.Space{AvailableBytes: b.sizeBytes}
+}
+
+// newPublisherWithOrigin returns a publisher with --allow-eviction, and its connection to an origin with backend.
+func newPublisherWithOrigin(t *testing.T, backend upload.Backend) (*publisher, *upload.Client) {
+	t.Helper()
 	fleet := credentialstest.NewFleet(t)
 	operator, err := New(Config{Credentials: fleet.Operator, Trackers: []string{"127.0.0.1:0"}, Progress: io.Discard})
 	require.NoError(t, err)
-	defer operator.Close()
-	client, err := operator.dialOrigin(t.Context(), startOriginWithBackend(t, fleet, fullBackend{}).Address)
+	t.Cleanup(func() { operator.Close() })
+	client, err := operator.dialOrigin(t.Context(), startOriginWithBackend(t, fleet, backend).Address)
 	require.NoError(t, err)
-	defer client.Close()
-	p := operator.newPublisher(PublishRequest{Name: "v2", AllowsEviction: true})
+	t.Cleanup(func() { client.Close() })
+	return operator.newPublisher(PublishRequest{Name: "v2", AllowsEviction: true}), client
+}
+
+func newOnePieceManifest(hashByte byte, sizeBytes int) *manifest.Manifest {
+	pieces := []manifest.Piece{{Size: sizeBytes}}
+	pieces[0].Hash[0] = hashByte
+	return &manifest.Manifest{Pieces: pieces}
+}
+
+// checkSpaceAfterTakeover returns the objection to an origin that takes over the second of two variants, and has room for both.
+func checkSpaceAfterTakeover(t *testing.T, knowsUploadedDigests bool) (objection string) {
+	t.Helper()
+	const sizeBytes = 1 << 20
+	p, client := newPublisherWithOrigin(t, takeoverBackend{sizeBytes: sizeBytes, knowsUploadedDigests: knowsUploadedDigests})
+	p.spaceCheck.manifests = []*manifest.Manifest{newOnePieceManifest(1, sizeBytes), newOnePieceManifest(2, sizeBytes)}
+	p.listing, p.baseRelease, p.variants = &chunking.Listing{}, &record.Release{SizeBytes: 3 * sizeBytes}, []*publisher{{manifest: p.spaceCheck.manifests[0]}, {}}
+	objection, err := p.checkVariantSpace(t.Context(), client, p.variants[:1])
+	require.NoError(t, err)
+	return objection
+}
+
+func TestOriginThatTakesOverCountsAnEarlierVariantAsAvailable(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, checkSpaceAfterTakeover(t, true))
+}
+
+func TestOriginOfAnEarlierVersionThatTakesOverMayEvictForVariants(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "an origin that ignores uploaded_digests counts its copy of an earlier variant twice", checkSpaceAfterTakeover(t, false) != "")
+}
+
+func TestOwnBaseOfAVariantCountsUnlessTheOriginFreesReplacedPieces(t *testing.T) {
+	t.Parallel()
+	base, p := newOnePieceManifest(1, 100), &publisher{}
+	p.variants = []*publisher{{parent: p, baseRelease: &record.Release{ManifestDigest: base.ComputeDigest()}}}
+	p.spaceCheck.manifests = []*manifest.Manifest{newOnePieceManifest(2, 10)}
+	require.EqualValues(t, 10, p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil, true))
+	require.EqualValues(t, 110, p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil, false))
+}
+
+func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 1 << 20
+	p, client := newPublisherWithOrigin(t, fullBackend{})
 	p.listing, p.baseRelease, p.variants = &chunking.Listing{}, &record.Release{SizeBytes: sizeBytes}, []*publisher{{}}
 	p.spaceCheck.manifests = []*manifest.Manifest{{Pieces: []manifest.Piece{{Size: sizeBytes}}}}
 	objection, err := p.checkVariantSpace(t.Context(), client, nil)

@@ -73,3 +73,31 @@ func TestConsentOnBtrfsEvictsAReleaseIfTheRestOfItsPackExceedsTheReserve(t *test
 	// The oldest release has 80 pieces of its own.
 	knownissue.ExpectFailure(t, "on Btrfs, an upload with consent is refused if the rest of the evicted release's pack exceeds the reserve", err != nil)
 }
+
+func TestOnlyAFileSystemWithHolesFreesSinglePieces(t *testing.T) {
+	require.True(t, newFullOrigin(t).CanFreeSinglePieces())
+	require.False(t, newInterleavedBtrfsOrigin(t, 40*testPieceSize).CanFreeSinglePieces())
+}
+
+func TestMeasuredSpaceOnBtrfsSufficesForAnUploadThatSharesPiecesWithARollbackRelease(t *testing.T) {
+	o, consent := newInterleavedBtrfsOrigin(t, 40*testPieceSize), retention.EvictionConsent{IsGranted: true}
+	o.entries = nil
+	o.addEntry(o.oldest, retention.ClassRollback)
+	o.addEntry(o.active, retention.ClassRollback)
+	var seeds []byte
+	for seed := range byte(110) {
+		seeds = append(seeds, 2*seed) // The first 80 are in both releases.
+	}
+	next := newTestRelease(seeds...)
+	require.Less(t, next.GetSizeBytes(), o.MeasureUploadSpace(consent))
+	view := o.openGuardedUpload(next)
+	view.SetEvictionConsent(consent)
+	err := view.Reserve()
+	if err == nil {
+		err = next.writePieces(view, len(seeds))
+	}
+	if err != nil {
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+	knownissue.ExpectFailure(t, "the space check for variants counts a pack as available although a variant keeps some of its pieces", err != nil)
+}
