@@ -6,8 +6,8 @@
 
 **Cause.** A regression: `applyRemoval` took every departure for that of the observed process.
 
-**Fix.** A departure ends no `PresenceLost`.
+**Fix.** A departure ends no `PresenceLost`. Nor does it explain the empty disk with which that server returns to the channel, as another tester found.
 
 **Cost.** If the leader learns of an ephemeral server's clean exit over a minute late, that failure stands until `cordon` or `clear-halt`.
 
-**Test.** `TestCleanExitOfALaterProcessEndsNoLoss`.
+**Tests.** `TestCleanExitOfALaterProcessEndsNoLoss` and `TestCleanExitOfALaterProcessExplainsNoEmptyDisk`.

@@ -230,7 +230,8 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 		}
 	case isCordoned && (entry.IsExempt || !entry.IsSilent() && (entry.Phase != PhaseGranted || report.Fault == "")):
 		entry.HadRelease = false
-	case entry.Cause == "" && hasReturnedWithEarlierDisk(rollout, server, entry) && server.FollowsCleanExit && (entry.Phase == PhaseObserved || p.isTrusted(rollout)):
+	case entry.Cause == "" && hasReturnedWithEarlierDisk(rollout, server, entry) && server.FollowsCleanExit &&
+		(entry.Phase == PhaseObserved && entry.Presence != PresenceLost || p.isTrusted(rollout)): // See applyRemoval for PresenceLost.
 		entry.HadRelease = false
 	case entry.Cause == "" && hasReturnedWithEarlierDisk(rollout, server, entry):
 		entry.Cause, entry.RecordPosition = "the server went silent, and returned with an earlier or empty disk", p.fleet.Position

@@ -46,3 +46,18 @@ func TestCleanExitOfALaterProcessEndsNoLoss(t *testing.T) {
 		require.Equal(t, expected, state.Channels["llm"].FindRollout(active.Position).Entries[departedName].Presence, presence)
 	}
 }
+
+func TestCleanExitOfALaterProcessExplainsNoEmptyDisk(t *testing.T) {
+	for presence, hasFailed := range map[Presence]bool{PresenceSilent: false, PresenceLost: true} {
+		fleet, servers := newLargeFleet()
+		active, emptied := fleet.Channels["llm"].Active, &servers[1]
+		fleet.Channels["llm"] = record.Channel{Active: active, Plan: &record.Plan{ReleasePosition: active.Position}}
+		emptied.Report, emptied.IsReachable, emptied.FollowsCleanExit = Report{MaxReloadPercent: 25}, true, true
+		var channel Channel
+		channel.addRollout(active.Position, "v2").Entries[emptied.Name] = Entry{Phase: PhaseObserved, Presence: presence, HasSwitched: true, HadRelease: true}
+		state := Advance(State{Channels: map[string]Channel{"llm": channel}}, Input{
+			Fleet: fleet, Servers: map[string][]Server{"llm": servers[:2]}, ListeningTime: LossTimeout,
+		})
+		require.Equal(t, hasFailed, state.Channels["llm"].FindRollout(active.Position).Entries[emptied.Name].isFailure(), presence)
+	}
+}
