@@ -7,7 +7,8 @@
 **Cause.** The cap followed the selected sources, but sessions outlast that selection. The selection dropped each holder that the trackers did not reach.
 
 **Fix.** The cap covers every location that has been a source. A source that the trackers have lost stays until a stall. A first attempt kept the cap only while there was no source, and missed the second case.
+The next one added more distant holders beside a kept one, whose cap then lasted; a second tester found that. A kept source now counts in the distances.
 
 **Test.** `TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap`.
 
-**Cost.** A pull that has used another rack stays capped when a holder appears in its own.
+**Cost.** A pull that has used another rack stays capped when a holder appears in its own. One whose nearest holders have all died waits 5 s for the next.

@@ -133,10 +133,11 @@ func (d *download) updateSources(ctx context.Context) {
 
 // applySnapshot stores and returns the sources, and applies their cap. A source that the trackers have lost stays until a stall.
 func (d *download) applySnapshot(snapshot *fleetstatus.Snapshot) []topology.Member {
-	sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, int(d.stallCount.Load()))
+	var keptSources []topology.Member
 	if !d.isStalled.Load() {
-		sources = append(sources, listUnreachableSources(*d.sources.Load(), snapshot.Nodes)...)
+		keptSources = listUnreachableSources(*d.sources.Load(), snapshot.Nodes)
 	}
+	sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, int(d.stallCount.Load()), keptSources...)
 	for _, source := range sources {
 		d.sourcesByLocation[source.Location] = source
 	}

@@ -102,6 +102,10 @@ func TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap(t *testing.
 	snapshot.Nodes = append(snapshot.Nodes, fleetstatus.NodeStatus{Member: rackPeer, IsReachable: true, Report: snapshot.Nodes[0].Report})
 	require.Equal(t, []topology.Member{rackPeer}, d.applySnapshot(snapshot))
 	require.InDelta(t, 100, float64(d.limiter.Limit()), 0, "the session with the first holder may continue")
+
+	d.isStalled.Store(false)
+	snapshot.Nodes[0].IsReachable, snapshot.Nodes[1].IsReachable = true, false
+	require.Equal(t, []topology.Member{rackPeer}, d.applySnapshot(snapshot), "only a stall adds a more distant holder")
 }
 
 func TestServersOfTheSitePrecedeItsOriginWithoutARack(t *testing.T) {

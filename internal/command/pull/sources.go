@@ -25,9 +25,12 @@ func computeDistance(location topology.Location, holder topology.Member) (distan
 	return distance
 }
 
-// selectSources returns the reachable holders of digest at the 1 + stallCount shortest distances from location.
-func selectSources(nodes []fleetstatus.NodeStatus, digest manifest.Digest, location topology.Location, stallCount int) (sources []topology.Member) {
+// selectSources returns those of keptSources and of the reachable holders of digest that are at the 1 + stallCount shortest distances from location.
+func selectSources(nodes []fleetstatus.NodeStatus, digest manifest.Digest, location topology.Location, stallCount int, keptSources ...topology.Member) (sources []topology.Member) {
 	var distances []int
+	for _, source := range keptSources {
+		sources, distances = append(sources, source), append(distances, computeDistance(location, source))
+	}
 	for index := range nodes {
 		if node := &nodes[index]; node.IsReachable && !node.IsDuplicate && slices.Contains(node.Report.HeldDigests, digest) {
 			sources, distances = append(sources, node.Member), append(distances, computeDistance(location, node.Member))
