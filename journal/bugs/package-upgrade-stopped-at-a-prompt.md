@@ -8,6 +8,7 @@
 
 **Fix.** The package has the example under `/usr/share/rackswarm`, and copies it if the configuration is missing. A purge deletes the copy, as before.
 
-**Test.** `packaging/check.sh` requires a package without conffiles. The tester's script, which upgrades from `57610f4` in a temporary root, passes.
+**Tests.** `TestPackageKeepsAnEditedConfigurationUntilItsPurge`. The copy first broke `TestMaintainerScriptsSucceedWhenUnitsFail`, which now substitutes both directories and keeps its assertions.
+`packaging/check.sh` requires a package without conffiles. The tester's script, which upgrades from `57610f4` in a temporary root, passes.
 
 **Cost.** An unedited configuration no longer receives new comments.

@@ -41,20 +41,45 @@ func TestPackagedConfigAndAlertRulesMatchTheProduct(t *testing.T) {
 	}
 }
 
+// runMaintainerScript returns the output of a script, for which configDirectory is /etc/rackswarm and each systemctl fails.
+func runMaintainerScript(t *testing.T, name, action, configDirectory string) string {
+	t.Helper()
+	script, err := os.ReadFile("../../packaging/debian/" + name)
+	require.NoError(t, err)
+	// Functions stand in for the programs. Their names cannot have hyphens.
+	text := strings.NewReplacer("/run/systemd/system", "/", "deb-systemd-invoke", "systemctl", "systemd-sysusers", "true",
+		"/etc/rackswarm", configDirectory, "/usr/share/rackswarm", "../../packaging").Replace(string(script))
+	command := exec.CommandContext(t.Context(), "/bin/sh", "-c", `systemctl() { echo "$@"; return 1; }`+"\n"+text, name, action)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s: %s", name, output)
+	return string(output)
+}
+
 func TestMaintainerScriptsSucceedWhenUnitsFail(t *testing.T) {
 	t.Parallel()
 	for name, action := range map[string]string{"postinst": "configure", "prerm": "remove"} {
-		script, err := os.ReadFile("../../packaging/debian/" + name)
-		require.NoError(t, err)
-		// Functions stand in for the programs. Their names cannot have hyphens.
-		text := strings.NewReplacer("/run/systemd/system", "/", "deb-systemd-invoke", "systemctl", "systemd-sysusers", "true").Replace(string(script))
-		command := exec.CommandContext(t.Context(), "/bin/sh", "-c", `systemctl() { echo "$@"; return 1; }`+"\n"+text, name, action)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s: %s", name, output)
+		output := runMaintainerScript(t, name, action, t.TempDir())
 		for _, role := range []string{"tracker", "origin", "agent"} {
-			require.Regexp(t, "(try-restart|stop) rackswarm-"+role, string(output))
+			require.Regexp(t, "(try-restart|stop) rackswarm-"+role, output)
 		}
 	}
+}
+
+func TestPackageKeepsAnEditedConfigurationUntilItsPurge(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	path := filepath.Join(directory, "rackswarm.toml")
+	runMaintainerScript(t, "postinst", "configure", directory)
+	require.FileExists(t, path)
+	require.NoError(t, os.WriteFile(path, []byte("edited"), 0o600))
+	runMaintainerScript(t, "postrm", "upgrade", directory)
+	runMaintainerScript(t, "postinst", "configure", directory)
+	runMaintainerScript(t, "postrm", "remove", directory)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "edited", string(content))
+	runMaintainerScript(t, "postrm", "purge", directory)
+	require.NoFileExists(t, path)
 }
 
 func TestUnitsAllowWhatNodesAndHooksNeed(t *testing.T) {
