@@ -12,5 +12,6 @@ Another tester found two defects in that. A second start forgot the flag, so the
 **Cost.** One field each in the report, the entry and the agent's state. A crash during the hook is not counted this way; that hook runs again.
 
 **Open.** A server that returns with a copy or an earlier disk within 5 s has no silence, so its crash does not count. No fix was built. Without a silence, a delayed report from before the activation looks the same, so an entry would have to store the process that it has observed. `TestQuickReturnWithAnEarlierDiskErasesNoCrash` is an expected failure.
+A second restore of a server without hooks looks like the first, since the flag does not identify it. The report would need an ID for each restore, which was not built: `TestSecondRestoreOfAServerWithoutHooksErasesNoCrash`.
 
 **Tests.** `TestSecondStartOnACopyOfTheDiskErasesNoCrash`, `TestPartitionAfterAnExplainedRestoreFailsNoPlan`, `TestReturnWithACopyOfTheDiskEndsOnlyACleanExit` and `TestMaintenanceDirectlyAfterASuccessIsNoFailure`.

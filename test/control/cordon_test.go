@@ -273,3 +273,21 @@ func TestRetryUnderACordonRunsAfterUncordon(t *testing.T) {
 	require.Equal(t, "v2", w.servers[0].servedName)
 	require.Empty(t, w.listFailedNames("v2"))
 }
+
+func TestRestartUnderACordonThatTheStateLacksFailsNoPlan(t *testing.T) {
+	findResult := func(storesCordon bool) rollout.Result {
+		w := newWorld(t, 1, nil, 2, 1)
+		cordoned := w.servers[0]
+		w.deployUntilBaking(newRackPlan())
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		w.waitUntil("the applied cordon", func() bool { return cordoned.report.IsCordoned })
+		cordoned.killProcess()
+		cordoned.disk.state.IsCordoned = storesCordon // A full disk and an agent of an earlier version store none.
+		cordoned.startProcess()
+		w.runFor(5 * time.Second)
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		return w.waitForResult("v2")
+	}
+	require.Equal(t, rollout.ResultSucceeded, findResult(true))
+	knownissue.ExpectFailure(t, "a crash under a cordon counts if the activation state lacks the cordon", findResult(false) == rollout.ResultRolledBack)
+}

@@ -355,3 +355,29 @@ func TestSecondStartOnACopyOfTheDiskErasesNoCrash(t *testing.T) {
 	canary.startProcess()
 	require.Equal(t, rollout.ResultRolledBack, w.waitForResult("v2"))
 }
+
+func TestSecondRestoreOfAServerWithoutHooksErasesNoCrash(t *testing.T) {
+	findResult := func(hasFirstRestore bool) rollout.Result {
+		w := newWorld(t, 1, func(config *activationstate.Config) {
+			config.HasActivationHook, config.HasPreActivationHook, config.HasHealthCheck = false, false, false
+		}, 1, 2)
+		canary := w.servers[0]
+		w.deployUntilBaking(newRackPlan())
+		backup := canary.disk
+		stopAndRestore := func(stop func()) {
+			stop()
+			w.runFor(2 * rollout.SilenceTimeout)
+			canary.disk, canary.isRestored = backup, true
+			canary.startProcess()
+			w.runFor(5 * time.Second)
+		}
+		if hasFirstRestore {
+			stopAndRestore(canary.stopProcess)
+			require.Empty(t, w.listFailedNames("v2"))
+		}
+		stopAndRestore(canary.killProcess)
+		return w.waitForResult("v2")
+	}
+	require.Equal(t, rollout.ResultRolledBack, findResult(false))
+	knownissue.ExpectFailure(t, "a crash does not count if a second restore of a server without hooks follows it", findResult(true) == rollout.ResultSucceeded)
+}
