@@ -8,6 +8,7 @@
 
 **Fix.** With `--allow-eviction`, the first variant starts at the first origin that has room for all of them after evictions, and each other at the origin that has taken the previous one.
 A later tester restarted that origin between two variants, and they were split again. So before the commit, each variant that went elsewhere is uploaded to the last origin that had room for all.
+That ends at the [first failure](origin-failure-during-the-confirmation-of-variants.md) of that origin.
 
 **Rejected.** By reasoning: that second upload without the selection. The origin may have evicted the bases of the earlier variants by then.
 

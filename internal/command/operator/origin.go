@@ -49,7 +49,7 @@ type originConnector struct {
 	operator *Operator
 	origins  []trackerclient.Origin
 	client   *upload.Client // nil while disconnected
-	// preferredAddress, unless it is empty, is that of the origin which the first connection tries before the others.
+	// preferredAddress, unless it is empty, is that of the origin which the next connection tries before the others.
 	preferredAddress string
 
 	name, address string           // of the latest client
@@ -129,15 +129,15 @@ func (c *originConnector) listUsableOrigins() []trackerclient.Origin {
 // dialFirstOrigin sets client if an origin answers. It fails only if ctx ends, or no origin is usable.
 func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 	origins := c.listUsableOrigins()
-	if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.address }); index >= 0 {
-		origins = slices.Concat(origins[index+1:], origins[:index+1]) // the one that failed last is tried last
-	} else if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.preferredAddress }); index > 0 && c.address == "" {
+	if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.preferredAddress }); index >= 0 {
 		origins = slices.Concat(origins[index:], origins[:index])
+	} else if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.address }); index >= 0 {
+		origins = slices.Concat(origins[index+1:], origins[:index+1]) // the one that failed last is tried last
 	}
 	for _, origin := range origins {
 		client, err := c.operator.dialOrigin(ctx, origin.Address)
 		if err == nil {
-			c.client, c.name, c.address = client, origin.Name, origin.Address
+			c.client, c.name, c.address, c.preferredAddress = client, origin.Name, origin.Address, ""
 			return nil
 		}
 		c.failures[origin.Address] = fmt.Errorf("origin %q at %s: %w", origin.Name, origin.Address, err)

@@ -157,15 +157,29 @@ func (p *publisher) describeUpload(ctx context.Context, content record.Release) 
 
 // confirmVariants returns nil once all variants are durable at the same time. An origin may have restarted, or evicted one for a later one.
 func (p *publisher) confirmVariants(ctx context.Context) error {
-	p.redirectVariants()
-	for _, variant := range p.variants {
-		if err := variant.confirmCopy(ctx); err != nil {
-			return addVariantName(variant.variantName, err)
+	return runConfirmationRounds(ctx, func(ctx context.Context) error {
+		if err := p.redirectVariants(ctx, func(ctx context.Context, variant *publisher) error { return variant.confirmCopy(ctx) }); err != nil {
+			return err
+		}
+		return p.checkVariantSources(ctx)
+	}, p.finishVariants)
+}
+
+// runConfirmationRounds calls restore and then check. It repeats both if check fails without a refusal, as after a restart during restore.
+func runConfirmationRounds(ctx context.Context, restore, check func(context.Context) error) error {
+	const maxRoundCount = 4
+	for roundCount := 1; ; roundCount++ {
+		if err := restore(ctx); err != nil {
+			return err
+		}
+		if err := check(ctx); err == nil || isFinalFailure(err) || ctx.Err() != nil || roundCount == maxRoundCount {
+			return err
 		}
 	}
-	if err := p.checkVariantSources(ctx); err != nil {
-		return err
-	}
+}
+
+// finishVariants fails unless each variant is still durable on its connection.
+func (p *publisher) finishVariants(ctx context.Context) error {
 	for _, variant := range p.variants {
 		if err := variant.connector.client.FinishUpload(ctx); err != nil {
 			return addVariantName(variant.variantName, fmt.Errorf("the origin at %s does not hold it beside the other variants: %w", variant.connector.address, err))

@@ -58,16 +58,30 @@ func (p *publisher) checkVariantSpaceAt(ctx context.Context, address string) (ob
 	return p.checkVariantSpace(ctx, client, nil)
 }
 
-// redirectVariants makes confirmCopy upload the variants that went elsewhere, as during a restart, to the last origin that had room for all.
-// That origin would otherwise receive them as a committed release, for which it has no consent.
-func (p *publisher) redirectVariants() {
-	addresses := p.spaceCheck.consentedAddresses
+// redirectVariants calls confirmCopy for each variant. It makes that upload those that went elsewhere, as during a restart, to the last
+// origin that had room for all, until that one fails. It would otherwise receive them as a committed release, for which it has no consent.
+func (p *publisher) redirectVariants(ctx context.Context, confirmCopy func(context.Context, *publisher) error) error {
+	targetAddress := ""
+	if addresses := p.spaceCheck.consentedAddresses; len(addresses) > 0 {
+		targetAddress = addresses[len(addresses)-1]
+	}
+	preferredAddress := targetAddress
 	for _, variant := range p.variants {
-		if connector := variant.connector; len(addresses) > 0 && connector.address != addresses[len(addresses)-1] {
+		connector := variant.connector
+		if targetAddress != "" && connector.address != targetAddress {
 			connector.disconnect()
-			connector.address, connector.preferredAddress = "", addresses[len(addresses)-1]
+			connector.address = ""
+		}
+		connector.preferredAddress = preferredAddress
+		if err := confirmCopy(ctx, variant); err != nil {
+			return addVariantName(variant.variantName, err)
+		}
+		// The next variant starts at the origin that has just answered, since one that hangs would cost each a timeout.
+		if preferredAddress, connector.preferredAddress = connector.address, ""; preferredAddress != targetAddress {
+			targetAddress = ""
 		}
 	}
+	return nil
 }
 
 // setEvictionConsent precedes each upload to client. It returns the reason why that lacks a consent which the request has, or "".

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"io"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/upload"
 	"rackswarm/test/knownissue"
 )
@@ -106,13 +108,70 @@ func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {
 	require.NotEmpty(t, objection)
 }
 
+// listRedirectedAddresses runs redirectVariants for variants at addresses, and returns those that they dial. Each dial ends at answeringAddress.
+func listRedirectedAddresses(t *testing.T, consentedAddresses []string, answeringAddress string, addresses ...string) (dialedAddresses []string) {
+	t.Helper()
+	p := &publisher{spaceCheck: variantSpaceCheck{consentedAddresses: consentedAddresses}}
+	for _, address := range addresses {
+		p.variants = append(p.variants, &publisher{connector: &originConnector{address: address}})
+	}
+	require.NoError(t, p.redirectVariants(t.Context(), func(_ context.Context, variant *publisher) error {
+		if connector := variant.connector; connector.address == "" {
+			dialedAddresses, connector.address = append(dialedAddresses, connector.preferredAddress), answeringAddress
+		}
+		return nil
+	}))
+	return dialedAddresses
+}
+
 func TestVariantIsRedirectedToTheOriginWithRoomForAll(t *testing.T) {
 	t.Parallel()
-	p := &publisher{variants: []*publisher{{connector: &originConnector{address: "small"}}, {connector: &originConnector{address: "large"}}}}
-	p.redirectVariants()
-	require.Equal(t, "small", p.variants[0].connector.address, "no origin has room for all")
-	p.spaceCheck.consentedAddresses = []string{"large"}
-	p.redirectVariants()
-	require.Equal(t, []string{"", "large"}, []string{p.variants[0].connector.address, p.variants[0].connector.preferredAddress})
-	require.Equal(t, "large", p.variants[1].connector.address)
+	require.Empty(t, listRedirectedAddresses(t, nil, "large", "small", "large"), "no origin has room for all")
+	require.Equal(t, []string{"large", "large"}, listRedirectedAddresses(t, []string{"large"}, "large", "small", "large", "small"))
+}
+
+func TestOriginThatFailsARedirectedVariantIsDialedForNoOther(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"hung"}, listRedirectedAddresses(t, []string{"first", "hung"}, "first", "first", "first", "first"))
+}
+
+func TestVariantReconnectsFirstToTheOriginThatHasConfirmedThePreviousOne(t *testing.T) {
+	t.Parallel()
+	fleet := credentialstest.NewFleet(t)
+	operator, err := New(Config{Credentials: fleet.Operator, Trackers: []string{"127.0.0.1:0"}, Progress: io.Discard})
+	require.NoError(t, err)
+	defer operator.Close()
+	origins, p := []trackerclient.Origin{startEmptyOrigin(t, fleet), startEmptyOrigin(t, fleet)}, &publisher{}
+	for range 2 {
+		variant := operator.newPublisher(PublishRequest{})
+		variant.connector.origins, variant.connector.address = origins, origins[0].Address
+		p.variants = append(p.variants, variant)
+	}
+	connector := p.variants[1].connector
+	defer connector.disconnect()
+	require.NoError(t, p.redirectVariants(t.Context(), func(ctx context.Context, variant *publisher) error {
+		if variant == p.variants[0] {
+			return nil
+		}
+		return variant.connector.connectOrigin(ctx)
+	}))
+	require.Equal(t, origins[0].Address, connector.address)
+	require.Empty(t, connector.preferredAddress)
+}
+
+func TestConfirmationOfVariantsIsRepeatedAfterALostConnection(t *testing.T) {
+	t.Parallel()
+	runRounds := func(results ...error) (roundCount int, err error) {
+		restore := func(context.Context) error { roundCount++; return nil }
+		err = runConfirmationRounds(t.Context(), restore, func(context.Context) error { return results[min(roundCount, len(results))-1] })
+		return roundCount, err
+	}
+	roundCount, err := runRounds(io.EOF, nil)
+	require.NoError(t, err)
+	require.Equal(t, 2, roundCount)
+	roundCount, err = runRounds(&upload.RefusedError{})
+	require.Error(t, err)
+	require.Equal(t, 1, roundCount)
+	_, err = runRounds(io.EOF)
+	require.ErrorIs(t, err, io.EOF)
 }
