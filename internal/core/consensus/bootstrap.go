@@ -216,7 +216,10 @@ func (r *Replica) checkQuorumIntersection(participants []bootstrapMember, member
 	if currentCount >= intersectingCount && !mayHaveLostMemberChange(participants) {
 		return nil
 	}
-	err := r.config.CheckWitnesses(Resumption{Since: findLastDeparture(participants), PeerNodeCount: r.GetPeerNodeCount(), HasIntactDisks: intactCount >= intersectingCount})
+	err := r.config.CheckWitnesses(Resumption{
+		Since: findLastDeparture(participants), PeerNodeCount: r.GetPeerNodeCount(),
+		HasIntactDisks: intactCount >= intersectingCount, HasOwnDisks: hasOwnDisks(participants, memberCount),
+	})
 	if err != nil {
 		return fmt.Errorf("the trackers have restarted, and cannot confirm that their newest record is the fleet's: %w", err)
 	}

@@ -15,6 +15,8 @@ type Resumption struct {
 	PeerNodeCount int
 	// HasIntactDisks is set if they include, of every majority, one member that has detected no loss of its disk.
 	HasIntactDisks bool
+	// HasOwnDisks is set if those disks are also known to be no older snapshots.
+	HasOwnDisks bool
 	// NeedsOriginRecords is set if the answers must also show a record that an origin alone has confirmed.
 	NeedsOriginRecords bool
 }

@@ -27,6 +27,8 @@ type Node struct {
 	HasLostRecords bool
 	// IsContinuous is set if a working group has confirmed its process. Only a partition can have kept a later command from it.
 	IsContinuous bool
+	// IsRemoved is set if a record that is later than the membership has removed the node.
+	IsRemoved bool
 }
 
 // Poll is the evidence that the newest record of a process is the fleet's.
@@ -34,6 +36,8 @@ type Poll struct {
 	// Newest is the state of that record, which is zero if the process has none.
 	Newest record.State
 	Nodes  []Node
+	// HasOwnDisks is as in consensus.Resumption. Such trackers have every record that has removed the voters.
+	HasOwnDisks bool
 }
 
 // tally has the voters of a Poll, and sets of names. Each set is a subset of the one before.
@@ -58,7 +62,7 @@ func (p Poll) countAnswers() tally {
 		} else if !p.Newest.Voters.HasName(node.Name) {
 			if !node.HasAnswered && !node.IsEphemeral {
 				count.silentNonVoters = append(count.silentNonVoters, node.Name)
-				if voters := p.Newest.Voters; node.IsOrigin && len(voters.ServerNames) == 0 && len(voters.OriginNames) < record.MaxVoterCount {
+				if voters := p.Newest.Voters; node.IsOrigin && !node.IsRemoved && !p.HasOwnDisks && len(voters.ServerNames) == 0 && len(voters.OriginNames) < record.MaxVoterCount {
 					count.silentSuccessors = append(count.silentSuccessors, node.Name)
 				}
 			}

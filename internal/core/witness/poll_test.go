@@ -111,6 +111,8 @@ func TestOriginsAloneAreNoQuorumWithoutAnOriginThatJoinedLater(t *testing.T) {
 		require.ErrorContains(t, poll.CheckResumption(false), "have not answered: new")
 		require.Equal(t, []string{"new"}, poll.ListAwaited())
 	}
+	require.ErrorContains(t, poll.CheckResumption(true), "have not answered: new", "the disks may be snapshots")
+	require.NoError(t, Poll{Newest: poll.Newest, Nodes: poll.Nodes, HasOwnDisks: true}.CheckResumption(true))
 	poll.Nodes[1].HasAnswered = true
 	require.NoError(t, poll.CheckQuorum())
 	require.NoError(t, poll.CheckResumption(false))

@@ -107,48 +107,22 @@ func (g *gossip) waitForEvidence(ctx context.Context, trackerAnswer <-chan struc
 
 // buildPoll describes the nodes, this one included, that have answered since the process started.
 func (g *gossip) buildPoll() witness.Poll {
-	var poll witness.Poll
-	for _, member := range g.peers.getFleet().ListMembers() {
+	nodes := append(g.describeMembers(), g.describeUnknownOrigins(g.startedAt, g.startedAt)...)
+	return witness.Poll{Nodes: nodes, Newest: g.ledger.GetNewest().GetState()} // Read last: it includes the records of every answer.
+}
+
+// describeMembers returns the nodes of buildPoll that are in the membership.
+func (g *gossip) describeMembers() (nodes []witness.Node) {
+	fleet := g.peers.getFleet()
+	for _, member := range fleet.ListMembers() {
 		found := g.merged.findAnswer(member.Name)
 		if g.peers.isSelf(member) {
 			found = answer{answeredAt: g.startedAt, hasLostDisk: g.continuity.HasStartedStale || g.continuity.HasStartedEmpty && !g.wasFleetNew(g.session.CountEmptyNodes())}
 		}
-		poll.Nodes = append(poll.Nodes, witness.Node{
-			Name: member.Name, IsOrigin: member.IsOrigin, IsEphemeral: g.session.IsEphemeral(member.Name),
+		nodes = append(nodes, witness.Node{
+			Name: member.Name, IsOrigin: member.IsOrigin, IsEphemeral: g.session.IsEphemeral(member.Name), IsRemoved: member.IsOrigin && g.successors.isRemoved(fleet, member.Name),
 			HasAnswered: !found.answeredAt.Before(g.startedAt), HasLostRecords: found.hasLostDisk, IsContinuous: !found.continuousAt.Before(g.startedAt),
 		})
-	}
-	poll.Nodes = append(poll.Nodes, g.listUnknownOrigins()...)
-	poll.Newest = g.ledger.GetNewest().GetState() // Read last: it includes the records of every answer.
-	return poll
-}
-
-// listJoinedOrigins returns the names of the known origins that are no voters, if the voters are only origins.
-func (g *gossip) listJoinedOrigins() (names []string) {
-	if voters := g.ledger.GetNewest().GetState().Voters; !voters.IsEmpty() && len(voters.ServerNames) == 0 {
-		for _, member := range g.peers.getFleet().ListMembers() {
-			if member.IsOrigin && !voters.HasName(member.Name) {
-				names = append(names, member.Name)
-			}
-		}
-	}
-	return names
-}
-
-// listUnknownOrigins returns the origins that only other origins have named, until this node has caught up. They may have joined while it was stopped.
-func (g *gossip) listUnknownOrigins() (nodes []witness.Node) {
-	if wakeup.IsClosed(g.recordConfirmed) {
-		return nil
-	}
-	var names []string
-	for _, value := range g.joinedOrigins.Range {
-		joined, _ := value.([]string)
-		names = append(names, joined...)
-	}
-	for _, name := range record.MergeNames(names) {
-		if _, isKnown := g.peers.getFleet().FindMember(name); !isKnown {
-			nodes = append(nodes, witness.Node{Name: name, IsOrigin: true, HasAnswered: !g.merged.findAnswer(name).answeredAt.Before(g.startedAt)})
-		}
 	}
 	return nodes
 }
@@ -160,7 +134,11 @@ func (g *gossip) listAwaitedPeers(poll witness.Poll) []topology.Member {
 
 func (g *gossip) findPeers(names []string) (peers []topology.Member) {
 	for _, name := range names {
-		if peer, isKnown := g.peers.getFleet().FindMember(name); isKnown && !g.peers.isSelf(peer) {
+		peer, isKnown := g.peers.getFleet().FindMember(name)
+		if !isKnown {
+			peer, isKnown = g.successors.findJoined(name)
+		}
+		if isKnown && !g.peers.isSelf(peer) {
 			peers = append(peers, peer)
 		}
 	}

@@ -80,8 +80,7 @@ type gossip struct {
 	hasLoggedConflict         atomic.Bool
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
-	// joinedOrigins maps the name of an origin to the JoinedOriginNames of its last response.
-	joinedOrigins sync.Map
+	successors successorSet
 }
 
 // newGossip returns a gossip without callPeer and listUnlistedPeers. Call it before the ledger can receive a record.
@@ -170,7 +169,7 @@ func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxA
 		return nil
 	}
 	if peer.IsOrigin && request.GetMaxAnswerAgeMilliseconds() > 0 {
-		g.joinedOrigins.Store(peer.Name, response.GetJoinedOriginNames())
+		g.successors.setJoined(peer.Name, response.GetJoinedOrigins(), time.Now())
 	}
 	return response
 }
@@ -229,7 +228,7 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 		g.peers.encodeMembers(response)
 	}
 	if request.GetMaxAnswerAgeMilliseconds() > 0 && g.peers.getSelf().IsOrigin {
-		response.JoinedOriginNames = g.listJoinedOrigins()
+		response.JoinedOrigins = g.listJoinedOrigins()
 	}
 	if request.GetNeedsMoreAnswers() {
 		limit := min(request.GetForwardLimit(), maxCollectionDepth-1)
@@ -257,7 +256,11 @@ func (g *gossip) acceptEnvelope(envelope []byte) error {
 	if len(envelope) == 0 {
 		return nil
 	}
-	_, err := g.ledger.Accept(envelope)
+	fleet, previous := g.peers.getFleet(), g.ledger.GetNewest()
+	isNewer, err := g.ledger.Accept(envelope)
+	if isNewer {
+		g.successors.addRemoved(fleet, previous.GetState(), g.ledger.GetNewest().GetState())
+	}
 	return g.logConflict(err)
 }
 

@@ -92,10 +92,13 @@ func (d *isolationDetector) buildPoll(maxAge time.Duration, verifiedAt *time.Tim
 	if verifiedAt != nil && verifiedAt.After(since) && d.hasSilentMajority() {
 		since = *verifiedAt
 	}
-	if lostAt := d.lostAt.Load(); lostAt != nil && lostAt.After(since) {
-		since = *lostAt
+	listedSince := since
+	if lostAt := d.lostAt.Load(); lostAt != nil {
+		if listedSince = *lostAt; lostAt.After(since) {
+			since = *lostAt
+		}
 	}
-	poll := g.buildPoll()
+	poll := witness.Poll{Nodes: g.describeMembers()}
 	for index := range poll.Nodes {
 		if node := &poll.Nodes[index]; node.Name == g.peers.selfName {
 			node.HasLostRecords, node.IsContinuous = false, wakeup.IsClosed(g.session.WatchGroupConfirmed()) && !g.session.WasSuspended()
@@ -104,6 +107,8 @@ func (d *isolationDetector) buildPoll(maxAge time.Duration, verifiedAt *time.Tim
 			node.HasAnswered, node.IsContinuous = !found.answeredAt.Before(since), !found.continuousAt.Before(since)
 		}
 	}
+	poll.Nodes = append(poll.Nodes, g.describeUnknownOrigins(listedSince, since)...)
+	poll.Newest = g.ledger.GetNewest().GetState()
 	return poll
 }
 
@@ -210,7 +215,7 @@ func (d *isolationDetector) selectTargets(roundCount int) []topology.Member {
 	}
 	rackPeers, remotePeers := d.gossip.peers.listPeers()
 	if len(rackPeers)+len(remotePeers) < smallFleetSize {
-		return append(rackPeers, remotePeers...)
+		return slices.Concat(rackPeers, remotePeers, d.gossip.listAwaitedPeers(poll))
 	}
 	voterCount := min(1+roundCount/voterIncrementRoundCount, maxVotersPerRound)
 	voters := slices.Concat(samplePeers(d.gossip.listAwaitedPeers(poll), voterCount), samplePeers(d.gossip.findPeers(poll.ListCoverCandidates()), 1))

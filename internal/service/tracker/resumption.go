@@ -34,7 +34,10 @@ func (t *Tracker) checkWitnesses(resumption consensus.Resumption) error {
 	if !t.isCaughtUp() || slices.ContainsFunc(t.unadmitted, isAboutToJoin) {
 		return errCatchingUp
 	}
-	check := func(poll witness.Poll) error { return poll.CheckResumption(resumption.HasIntactDisks) }
+	check := func(poll witness.Poll) error {
+		poll.HasOwnDisks = resumption.HasOwnDisks
+		return poll.CheckResumption(resumption.HasIntactDisks)
+	}
 	if resumption.NeedsOriginRecords {
 		check = witness.Poll.CheckOriginRecords
 	}

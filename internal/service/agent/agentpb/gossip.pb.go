@@ -156,9 +156,9 @@ type GossipResponse struct {
 	// No working tracker group has confirmed the peer's process, so the trackers may still take it for departed.
 	LacksGroupConfirmation bool `protobuf:"varint,62,opt,name=lacks_group_confirmation,json=lacksGroupConfirmation,proto3" json:"lacks_group_confirmation,omitempty"`
 	// From an origin, if the request has max_answer_age_milliseconds: the origins that it knows, and that are no voters of its record.
-	JoinedOriginNames []string `protobuf:"bytes,63,rep,name=joined_origin_names,json=joinedOriginNames,proto3" json:"joined_origin_names,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	JoinedOrigins []*trackerpb.Member `protobuf:"bytes,64,rep,name=joined_origins,json=joinedOrigins,proto3" json:"joined_origins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -268,9 +268,9 @@ func (x *GossipResponse) GetLacksGroupConfirmation() bool {
 	return false
 }
 
-func (x *GossipResponse) GetJoinedOriginNames() []string {
+func (x *GossipResponse) GetJoinedOrigins() []*trackerpb.Member {
 	if x != nil {
-		return x.JoinedOriginNames
+		return x.JoinedOrigins
 	}
 	return nil
 }
@@ -353,7 +353,7 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01\x12,\n" +
 	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswers\x12#\n" +
 	"\rforward_limit\x18\a \x01(\rR\fforwardLimitB\x11\n" +
-	"\x0f_members_digest\"\xa5\x04\n" +
+	"\x0f_members_digest\"\xc0\x04\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -366,8 +366,8 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x10empty_node_count\x18\t \x01(\rR\x0eemptyNodeCount\x12*\n" +
 	"\x11has_applied_patch\x18< \x01(\bR\x0fhasAppliedPatch\x12#\n" +
 	"\rnewest_digest\x18= \x01(\fR\fnewestDigest\x128\n" +
-	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmation\x12.\n" +
-	"\x13joined_origin_names\x18? \x03(\tR\x11joinedOriginNamesJ\x04\b\x06\x10\a\"u\n" +
+	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmation\x12C\n" +
+	"\x0ejoined_origins\x18@ \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\rjoinedOriginsJ\x04\b\x06\x10\aJ\x04\b?\x10@\"u\n" +
 	"\x06Answer\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12)\n" +
 	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMilliseconds\x12#\n" +
@@ -397,11 +397,12 @@ var file_internal_service_agent_agentpb_gossip_proto_depIdxs = []int32{
 	3, // 0: rackswarm.gossip.v1.GossipResponse.members:type_name -> rackswarm.tracker.v1.Member
 	4, // 1: rackswarm.gossip.v1.GossipResponse.topology:type_name -> rackswarm.tracker.v1.Topology
 	2, // 2: rackswarm.gossip.v1.GossipResponse.answers:type_name -> rackswarm.gossip.v1.Answer
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: rackswarm.gossip.v1.GossipResponse.joined_origins:type_name -> rackswarm.tracker.v1.Member
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_agent_agentpb_gossip_proto_init() }
