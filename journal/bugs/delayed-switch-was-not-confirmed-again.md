@@ -11,10 +11,12 @@
 **A second tester** froze the disk during the walk of the release's tree, which follows that check, and the server activated the withdrawn release 20 s after the rollback.
 The record and the confirmation are now checked again directly before the rename. A preparation of over 5 s needs a new confirmation. That limit triples after each refusal until a rename is permitted, since a disk that is always that slow might otherwise never switch.
 
+**A third tester** let two such switches be withdrawn. The limit stayed at 45 s, and 70 s later the server activated another release 30 s after its rollback. Another release now inherits the limit only if its switch starts within a minute of the last refusal. A slow disk then needs another try.
+
 **Rejected.** Cancelling the attempt instead would write the history twice for each confirmation, and might never finish on a slow disk.
 
 **Cost and limits.** A switch whose history write takes over a second can need another confirmation, and then reports `cannot switch` for a second or more.
 
 **Still open.** A `rename` call that itself blocks cannot be recalled: Linux cancels none, and removing `current.next` needs the same file system. The server has that release until it follows the rollback, at once if it has the record.
 
-**Tests.** `TestDelayedSwitchWaitsForAnotherConfirmation`, `TestDecisionConfirmsNoSwitchAfterALongDelay`, `TestActivationChecksItsPermissionDirectlyBeforeTheRename`, `TestSlowPreparationOfASwitchNeedsAnotherConfirmation`, and the expected failure `TestRenameThatHangsDoesNotFinishAfterARollback`.
+**Tests.** `TestDelayedSwitchWaitsForAnotherConfirmation`, `TestDecisionConfirmsNoSwitchAfterALongDelay`, `TestActivationChecksItsPermissionDirectlyBeforeTheRename`, `TestSlowPreparationOfASwitchNeedsAnotherConfirmation`, `TestRefusedRenameRaisesNoBoundOfAMuchLaterRelease`, and the expected failure `TestRenameThatHangsDoesNotFinishAfterARollback`.

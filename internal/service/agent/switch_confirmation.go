@@ -25,8 +25,15 @@ var errUnconfirmedSwitch = errors.New("the switch was delayed, and waits for ano
 // decisionConfirmation passes the confirmation of the activator's last decision to its running switch. It is safe for concurrent use.
 type decisionConfirmation struct {
 	decidedAt atomic.Pointer[time.Time] // nil unless that decision was confirmed
-	// refusedRenameCount is the number of consecutive calls of permitsRename that have returned false.
-	refusedRenameCount atomic.Int32
+	// refused is nil unless the last call of permitsRename has returned false.
+	refused atomic.Pointer[refusedRenames]
+}
+
+// refusedRenames describes consecutive refusals of permitsRename.
+type refusedRenames struct {
+	position    record.Position // of the last one's release
+	refusedAt   time.Time
+	maxDuration time.Duration // of the next preparation
 }
 
 func (c *decisionConfirmation) recordDecision(isConfirmed bool, now time.Time) {
@@ -42,18 +49,19 @@ func (c *decisionConfirmation) isRecent(now time.Time) bool {
 	return decidedAt != nil && now.Sub(*decidedAt) <= maxDecisionAge
 }
 
-// permitsRename reports whether a switch that was confirmed at startedAt may finish. Its preparation may take
+// permitsRename reports whether a switch to the release at position, which was confirmed at startedAt, may finish. Its preparation may take
 // maxDecisionAge, and answerDelayFactor times as long after each refusal, so that a disk that is always slow finishes one.
-func (c *decisionConfirmation) permitsRename(startedAt, now time.Time) bool {
+// Another release inherits that bound only within maxAnswerAge, since frequent releases would otherwise supersede every repeated switch.
+func (c *decisionConfirmation) permitsRename(position record.Position, startedAt, now time.Time) bool {
 	maxDuration := maxDecisionAge
-	for range c.refusedRenameCount.Load() {
-		maxDuration *= answerDelayFactor
+	if refused := c.refused.Load(); refused != nil && (refused.position == position || startedAt.Sub(refused.refusedAt) <= maxAnswerAge) {
+		maxDuration = refused.maxDuration
 	}
 	if now.Sub(startedAt) > maxDuration && !c.isRecent(now) {
-		c.refusedRenameCount.Add(1)
+		c.refused.Store(&refusedRenames{position: position, refusedAt: now, maxDuration: answerDelayFactor * maxDuration})
 		return false
 	}
-	c.refusedRenameCount.Store(0)
+	c.refused.Store(nil)
 	return true
 }
 

@@ -206,10 +206,28 @@ func TestSlowPreparationOfASwitchNeedsAnotherConfirmation(t *testing.T) {
 	startedAt := time.Now()
 	lateAt := startedAt.Add(2 * maxDecisionAge)
 	decision.recordDecision(false, startedAt) // Each later decision waits for an answer of its own.
-	require.True(t, decision.permitsRename(startedAt, startedAt.Add(maxDecisionAge)))
-	require.False(t, decision.permitsRename(startedAt, lateAt))
-	require.True(t, decision.permitsRename(startedAt, lateAt), "a repeated switch on a slow disk has a higher bound")
-	require.False(t, decision.permitsRename(startedAt, lateAt), "the next switch has the first bound")
+	require.True(t, decision.permitsRename(record.Position{}, startedAt, startedAt.Add(maxDecisionAge)))
+	require.False(t, decision.permitsRename(record.Position{}, startedAt, lateAt))
+	require.True(t, decision.permitsRename(record.Position{}, startedAt, lateAt), "a repeated switch on a slow disk has a higher bound")
+	require.False(t, decision.permitsRename(record.Position{}, startedAt, lateAt), "the next switch has the first bound")
 	decision.recordDecision(true, startedAt.Add(time.Hour))
-	require.True(t, decision.permitsRename(startedAt, startedAt.Add(time.Hour)))
+	require.True(t, decision.permitsRename(record.Position{}, startedAt, startedAt.Add(time.Hour)))
+}
+
+func TestRefusedRenameRaisesNoBoundOfAMuchLaterRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		sequence uint64
+		interval time.Duration
+		expected bool
+	}{
+		"same release":       {1, time.Hour, true},
+		"frequent releases":  {2, maxAnswerAge, true},
+		"much later release": {2, maxAnswerAge + time.Second, false},
+	} {
+		var decision decisionConfirmation
+		refusedAt := time.Now()
+		require.False(t, decision.permitsRename(record.Position{Sequence: 1}, refusedAt.Add(-2*maxDecisionAge), refusedAt))
+		startedAt := refusedAt.Add(test.interval)
+		require.Equal(t, test.expected, decision.permitsRename(record.Position{Sequence: test.sequence}, startedAt, startedAt.Add(2*maxDecisionAge)), name)
+	}
 }

@@ -128,7 +128,7 @@ func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
 	}
 	checkRename := func() error {
 		_, needsConfirmation, err := s.checkAttempt(machine)
-		if err == nil && needsConfirmation && !s.lastDecision.permitsRename(startedAt, time.Now()) {
+		if err == nil && needsConfirmation && !s.lastDecision.permitsRename(machine.Attempt.Release.Position, startedAt, time.Now()) {
 			return errUnconfirmedSwitch
 		}
 		return err
