@@ -269,7 +269,11 @@ func TestNoDrainStartsAfterItsWriteHasFailed(t *testing.T) {
 		require.Equal(t, activationstate.ActionDrain, activator.decide().Kind)
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		require.Equal(t, test.isTolerated, activator.waitForStoredDrain(ctx, activator.GetMachine()) == nil, name)
+		if err := activator.waitForStoredDrain(ctx, activator.GetMachine()); test.isTolerated {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorIs(t, err, test.writeError, name)
+		}
 	}
 }
 
