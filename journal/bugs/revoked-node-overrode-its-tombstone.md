@@ -1,4 +1,4 @@
-# A revoked node overrode its tombstone at an emptied tracker
+# A revoked node overrode its tombstone at an emptied tracker (partly open)
 
 **Found by.** A model, as an independent tester, with real processes.
 
@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Tests.** `TestRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker`.
+**Open.** A second tester restarted that server while it alone reached the emptied tracker. Its departure and its registration raise the entry's generation above the tombstone's, before the tracker knows the revocation. No fix was implemented. To restore an older tombstone when a revoked session closes would also remove a node that had joined again with a new certificate, and was revoked later: an entry does not name its certificate.
+
+**Tests.** `TestRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker`. `TestRestartedRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker` is an expected failure.

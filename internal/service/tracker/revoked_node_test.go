@@ -74,6 +74,36 @@ func TestRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker(t *testing.T) {
 	}
 }
 
+func TestRestartedRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker(t *testing.T) {
+	var isRemoved bool
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		revoked := newFakeNode("revoked", "192.0.2.2:1")
+		revoked.identity = f.fleet.Issue(t, credentials.Identity{Role: credentials.RoleNode, Name: "revoked"}).GetIdentity()
+		f.connect(revoked)
+		remaining := f.startFleet(1)[0]
+		f.runCommand()
+		f.revokeAndRemove(revoked)
+		revocation := f.ledger.GetNewest()
+
+		f.restartEmptied()
+		f.connect(revoked)
+		f.advance(time.Minute)
+		f.depart(revoked)
+		f.advance(time.Second)
+		f.connect(revoked)
+		f.advance(time.Second)
+		f.storeAdopted(revocation)
+		require.True(t, remaining.table.IsRemoved("revoked"))
+		f.connect(remaining)
+		f.disconnect(revoked)
+		f.advance(time.Minute)
+		require.Equal(t, f.replica.GetDigest(), remaining.table.GetDigest(), "the tables have not been merged")
+		isRemoved = f.replica.IsRemoved("revoked")
+	})
+	knownissue.ExpectFailure(t, "a revoked and removed node that restarts beside an emptied tracker becomes a member again", !isRemoved)
+}
+
 // resumeBesideRevokedOrigin returns why an emptied tracker, which hears only the revoked origin of an ephemeral fleet, does not resume.
 func resumeBesideRevokedOrigin(t *testing.T, isSuccessorKnown bool) error {
 	t.Helper()
