@@ -8,6 +8,8 @@
 
 **Fix.** A server that has staged the release stays done under a cordon, and only a higher count moves the end.
 
-**Test.** `TestMaintenanceDoesNotProlongTheReportOfAStagedRelease`.
+**A second tester** stopped an agent for 5 s, which moved the end to its restart. A server that has staged the release now also stays done while it is unreachable or reopens the release.
 
-**Cost.** None.
+**Tests.** `TestMaintenanceDoesNotProlongTheReportOfAStagedRelease`, `TestRestartDoesNotProlongTheReportOfAStagedRelease`.
+
+**Cost.** As for an active release, the report does not show that a server downloads a staged release again. `status` does.

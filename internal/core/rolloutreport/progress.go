@@ -190,6 +190,8 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 		if server.IsDone {
 			if r.Report.DoneCount++; !server.ActivatedAt.IsZero() {
 				phase = fleetstatus.PhaseActive // a later restart or repair is no part of the rollout either
+			} else if isRestartPhase(phase) {
+				phase = fleetstatus.PhaseHeld
 			}
 		}
 		if counts[phase]++; server.IsDone && server.IsFinishLate {

@@ -69,8 +69,8 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 	if p.IsReopening = node.VerifiedBytes == 0 && p.VerifiedBytes > 0; !p.IsReopening {
 		p.VerifiedBytes = node.VerifiedBytes
 	}
-	isCordonedAfterStaging := p.IsDone && node.IsCordoned && current.role == fleetstatus.RoleStaged
-	p.IsDone = (!p.ActivatedAt.IsZero() || isCordonedAfterStaging || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed
+	wasStaged := p.IsDone && current.role == fleetstatus.RoleStaged && (node.IsCordoned || isRestartPhase(node.Phase))
+	p.IsDone = (!p.ActivatedAt.IsZero() || wasStaged || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed
 	switch {
 	case p.HasFailed && node.HookState == fleetstatus.HookFailed:
 		p.Reason = cmp.Or(node.Delay, node.Reason)
@@ -82,6 +82,11 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 		p.Reason = node.Delay
 	}
 	p.Reason = strings.ToValidUTF8(p.Reason[:min(len(p.Reason), maxReasonSize)], "")
+}
+
+// isRestartPhase reports whether a server passes through phase while it is stopped, or reopens a staged release.
+func isRestartPhase(phase fleetstatus.Phase) bool {
+	return phase == fleetstatus.PhaseUnavailable || phase == fleetstatus.PhaseDownloading
 }
 
 // addReason counts reasons that differ only in their numbers as one.
