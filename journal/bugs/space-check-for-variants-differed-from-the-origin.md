@@ -13,11 +13,12 @@
 | The same if only the last variant needed the space of its own base | The origin pins that base until every hash has arrived, and refused a write that came earlier. | If the upload may evict its base, the origin holds that write back and asks for the hashes. | `TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided`, `TestLastVariantEvictsTheRestOfItsBase`, `TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease` |
 | The same after that fix, on Btrfs, on overlayfs or with an origin of an earlier version | Such an origin frees no pack of which the variant keeps a piece, or does not hold the write back. | The own base counts as needed unless the origin answers with `frees_replaced_pieces`. | `TestOwnBaseOfAVariantCountsUnlessTheOriginFreesReplacedPieces`, `TestOnlyAFileSystemWithHolesFreesSinglePieces` |
 
-**Open.** Both remedies were rejected by reasoning, and not tried.
+**Open.** These remedies were rejected by reasoning, and not tried.
 
 | Bug | Rejected remedy | Expected failure |
 |---|---|---|
 | On Btrfs or overlayfs, a variant that shares pieces with a rollback release other than its base keeps their packs, which the check counts as available. | Counting each such release as needed forbids every eviction if all releases share one small file. | `TestMeasuredSpaceOnBtrfsSufficesForAnUploadThatSharesPiecesWithARollbackRelease` |
+| Variants that miss the space by about 1 MB or less pass the check, evict and are refused. The check omits piece headers and block rounding; whether that is the whole error is unknown. | A fixed margin has no proven bound. | `TestVariantsThatLeaveNoRoomForPieceHeadersGetNoConsent` |
 | An origin of an earlier version that takes over a later variant counts its copy of an earlier one twice, and gets no consent. | Adding that variant's size in the command restores the consent without room, and so loses last copies. | `TestOriginOfAnEarlierVersionThatTakesOverMayEvictForVariants` |
 
 **Rejected.** The first fix of the pinned base counted each variant's own base as needed on every origin. That refused variants which fit, and left the same race in a `publish --base` without variants.

@@ -175,3 +175,14 @@ func TestConfirmationOfVariantsIsRepeatedAfterALostConnection(t *testing.T) {
 	_, err = runRounds(io.EOF)
 	require.ErrorIs(t, err, io.EOF)
 }
+
+func TestVariantsThatLeaveNoRoomForPieceHeadersGetNoConsent(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 1 << 20
+	p, client := newPublisherWithOrigin(t, takeoverBackend{sizeBytes: sizeBytes})
+	p.spaceCheck.manifests = []*manifest.Manifest{newOnePieceManifest(1, sizeBytes/2), newOnePieceManifest(2, sizeBytes/2)}
+	p.listing, p.baseRelease, p.variants = &chunking.Listing{}, &record.Release{SizeBytes: 2 * sizeBytes}, []*publisher{{}, {}}
+	objection, err := p.checkVariantSpace(t.Context(), client, nil)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "the space check for variants omits the origin's overhead for each piece", objection == "")
+}
