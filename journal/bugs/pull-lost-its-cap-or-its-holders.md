@@ -8,7 +8,8 @@
 
 **Fix.** The cap covers every location that has been a source. A source that the trackers have lost stays until a stall. A first attempt kept the cap only while there was no source, and missed the second case.
 The next one added more distant holders beside a kept one, whose cap then lasted; a second tester found that. A kept source now counts in the distances.
+The stall that dropped it then admitted two distances, and a third tester saw a pull cross a capped site link after the holder in its rack had stopped. Such a stall now adds no distance.
 
-**Test.** `TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap`.
+**Tests.** `TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap`, `TestStallThatDropsALostSourceAdmitsOneDistance`.
 
 **Cost.** A pull that has used another rack stays capped when a holder appears in its own. One whose nearest holders have all died waits 5 s for the next.

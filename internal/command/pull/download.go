@@ -51,16 +51,17 @@ type download struct {
 	// sourcesByLocation also has former sources, whose sessions may continue. Only applySnapshot uses it.
 	sourcesByLocation map[topology.Location]topology.Member
 
-	snapshot        atomic.Pointer[fleetstatus.Snapshot] // nil until the first
-	offered         atomic.Pointer[record.Release]       // release, with the ID under which its pieces are requested
-	snapshotChanged wakeup.Signal
-	stallCount      atomic.Int64
-	sources         atomic.Pointer[[]topology.Member]
-	isPaused        atomic.Bool
-	isStalled       atomic.Bool
-	isHashing       atomic.Bool           // the files of an earlier pull, which is no stall
-	lastError       atomic.Pointer[error] // of a call to a tracker or a holder
-	receivedBytes   atomic.Int64
+	snapshot           atomic.Pointer[fleetstatus.Snapshot] // nil until the first
+	offered            atomic.Pointer[record.Release]       // release, with the ID under which its pieces are requested
+	snapshotChanged    wakeup.Signal
+	stallCount         atomic.Int64
+	sources            atomic.Pointer[[]topology.Member]
+	isPaused           atomic.Bool
+	isStalled          atomic.Bool
+	addedDistanceCount int                   // by stalls. Only updateSources uses it.
+	isHashing          atomic.Bool           // the files of an earlier pull, which is no stall
+	lastError          atomic.Pointer[error] // of a call to a tracker or a holder
+	receivedBytes      atomic.Int64
 }
 
 // startDownload follows the holders of release until the caller calls stop.
@@ -124,11 +125,19 @@ func (d *download) updateSources(ctx context.Context) {
 			d.lastError.Store(nil)
 		} else if time.Since(progressAt) > stallTimeout {
 			progressAt = time.Now()
-			d.stallCount.Add(1)
-			d.isStalled.Store(true)
+			d.recordStall(snapshot)
 		}
 		d.exchange.SetFleet(topology.NewFleet(d.applySnapshot(snapshot), nil))
 	}
+}
+
+// recordStall admits the holders at one more distance, unless the stall drops a source that the trackers have lost.
+func (d *download) recordStall(snapshot *fleetstatus.Snapshot) {
+	if d.isStalled.Load() || len(listUnreachableSources(*d.sources.Load(), snapshot.Nodes)) == 0 {
+		d.addedDistanceCount++
+	}
+	d.stallCount.Add(1)
+	d.isStalled.Store(true)
 }
 
 // applySnapshot stores and returns the sources, and applies their cap. A source that the trackers have lost stays until a stall.
@@ -137,7 +146,7 @@ func (d *download) applySnapshot(snapshot *fleetstatus.Snapshot) []topology.Memb
 	if !d.isStalled.Load() {
 		keptSources = listUnreachableSources(*d.sources.Load(), snapshot.Nodes)
 	}
-	sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, int(d.stallCount.Load()), keptSources...)
+	sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, d.addedDistanceCount, keptSources...)
 	for _, source := range sources {
 		d.sourcesByLocation[source.Location] = source
 	}

@@ -108,6 +108,28 @@ func TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap(t *testing.
 	require.Equal(t, []topology.Member{rackPeer}, d.applySnapshot(snapshot), "only a stall adds a more distant holder")
 }
 
+func TestStallThatDropsALostSourceAdmitsOneDistance(t *testing.T) {
+	d := &download{
+		Config:  Config{Location: topology.Location{Site: "ams", Rack: "r1"}},
+		release: &record.Release{ManifestDigest: manifest.Digest{1}}, limiter: rate.NewLimiter(rate.Inf, 1), sourcesByLocation: map[topology.Location]topology.Member{},
+	}
+	d.sources.Store(new([]topology.Member))
+	holders := []topology.Member{
+		{Name: "rack-peer", Location: d.Location}, {Name: "site-peer", Location: topology.Location{Site: "ams", Rack: "r2"}}, {Name: "remote", Location: topology.Location{Site: "fra", Rack: "r1"}},
+	}
+	snapshot := &fleetstatus.Snapshot{}
+	for _, holder := range holders {
+		snapshot.Nodes = append(snapshot.Nodes, fleetstatus.NodeStatus{Member: holder, IsReachable: true, Report: fleetstatus.Report{HeldDigests: []manifest.Digest{{1}}}})
+	}
+	require.Equal(t, holders[:1], d.applySnapshot(snapshot))
+	snapshot.Nodes[0].IsReachable = false
+	require.Equal(t, holders[:1], d.applySnapshot(snapshot))
+	d.recordStall(snapshot)
+	require.Equal(t, holders[1:2], d.applySnapshot(snapshot))
+	d.recordStall(snapshot)
+	require.Equal(t, holders[1:], d.applySnapshot(snapshot))
+}
+
 func TestServersOfTheSitePrecedeItsOriginWithoutARack(t *testing.T) {
 	digest, site := manifest.Digest{1}, topology.Location{Site: "ams"}
 	server, origin := topology.Member{Name: "server", Location: topology.Location{Site: "ams", Rack: "r1"}}, topology.Member{Name: "origin", Location: site, IsOrigin: true}
