@@ -8,6 +8,8 @@
 
 **Fix.** A remote source whose only entry is an excluded file is refused too.
 
+**Regression.** A second tester found that this refused an S3 prefix with one excluded placeholder. A prefix is a directory, so it is accepted again.
+
 **Cost.** None.
 
-**Tests.** `TestBucketWhoseOnlyFileIsExcludedIsRefused`.
+**Tests.** `TestBucketWhoseOnlyFileIsExcludedIsRefused`, `TestPrefixWhoseOnlyObjectIsExcludedIsADirectory`.

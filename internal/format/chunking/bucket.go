@@ -66,7 +66,8 @@ func (b bucketTree) String() string { return fmt.Sprintf("source %q", b.bucket) 
 
 func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 	listing.Location = b.bucket.String()
-	if selection, isSelection := b.bucket.(Selection); isSelection {
+	selection, isSelection := b.bucket.(Selection)
+	if isSelection {
 		listing.strippedDirectory = selection.GetStrippedDirectory()
 	}
 	listedAt := time.Now()
@@ -91,7 +92,7 @@ func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 	if err == nil {
 		err = addObjects(listing, paths, included, objects, listedAt)
 	}
-	if err == nil && len(paths) == 1 && len(objects) == 1 && len(listing.files) == 0 { // as in listSingleFile
+	if err == nil && isSelection && len(paths) == 1 && len(objects) == 1 && len(listing.files) == 0 { // As in listSingleFile. A prefix is a directory.
 		return fmt.Errorf("%s is a single file, and is excluded", b)
 	}
 	if err == nil && !listing.options.AllowsIncomplete {

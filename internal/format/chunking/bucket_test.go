@@ -262,8 +262,18 @@ func TestKeyLimitDoesNotCountImpliedDirectories(t *testing.T) {
 	require.ErrorContains(t, err, "more than 1000000 keys")
 }
 
+// selectedBucket is a Selection, as the source of a URL is.
+type selectedBucket struct{ *memoryBucket }
+
+func (selectedBucket) GetStrippedDirectory() string { return "" }
+
+func TestPrefixWhoseOnlyObjectIsExcludedIsADirectory(t *testing.T) {
+	_, err := ListBucket(t.Context(), &memoryBucket{contents: map[string]string{".keep": "x"}}, ListOptions{Excludes: []string{".keep"}})
+	require.NoError(t, err)
+}
+
 func TestBucketWhoseOnlyFileIsExcludedIsRefused(t *testing.T) {
-	bucket, options := &memoryBucket{contents: map[string]string{"config.json": "{}"}}, ListOptions{Excludes: []string{"*.json"}}
+	bucket, options := selectedBucket{&memoryBucket{contents: map[string]string{"config.json": "{}"}}}, ListOptions{Excludes: []string{"*.json"}}
 	_, err := ListBucket(t.Context(), bucket, options)
 	require.ErrorContains(t, err, "is a single file, and is excluded")
 	bucket.contents["model"] = "weights"
