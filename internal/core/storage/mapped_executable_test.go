@@ -245,3 +245,26 @@ func TestCloseOnADiskWithSpaceLeavesASpareFileForTheRollback(t *testing.T) {
 	require.NoError(t, previous.rereadUntilFault())
 	previous.activate()
 }
+
+func TestSpareFileOfAClosedReleaseYieldsToThatOfTheActiveOne(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const programSize = 8 * mebibyte
+	store := openStore(t, mountFileSystem(t, "-o", "loop,data=journal", createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
+	denyDeviceAccess(t, store.directory)
+	installProgram := func(seed byte) *download {
+		return installRelease(t, store, newFixture(content{"a.sh": append([]byte(elf.ELFMAG), bytes.Repeat([]byte{seed}, programSize)...)}))
+	}
+	previous, active := installProgram(1), installProgram(2)
+	store.SetPolicy(newPolicy(retention.ClassRollback, listDigestsOf(previous)...))
+	require.NoError(t, os.Remove(active.getSpareFilePath(0)))
+	fillFileSystem(t, store, testReserveBytes+programSize/2)
+	active.createSpareFiles()
+	require.True(t, previous.hasSpareFile(0), "the close of an open release may need it")
+	require.False(t, active.hasSpareFile(0))
+
+	require.NoError(t, previous.Close())
+	active.createSpareFiles()
+	require.True(t, active.hasSpareFile(0))
+}

@@ -47,10 +47,45 @@ func (r *Release) createSpareFiles() {
 		if h.release(); !canBeHidden {
 			return // The other files are on the same file system.
 		}
-		if isProgram && r.store.hasSpaceForReservations(retention.Space{Bytes: description.Size, Inodes: 1}) && r.allocateSpareFile(file) != nil {
+		if isProgram && r.makeSpaceForSpareFile(description.Size) && r.allocateSpareFile(file) != nil {
 			_ = r.store.disk.removeAll(r.getSpareFilePath(file)) // It has the wrong size, so nothing uses it.
 		}
 	}
+}
+
+// makeSpaceForSpareFile reports whether sizeBytes fit beside the reserve. An activated release removes the spare
+// files of closed ones if that suffices, since its executables are the likeliest to run at the next switch.
+func (r *Release) makeSpaceForSpareFile(sizeBytes int64) bool {
+	s, needed := r.store, retention.Space{Bytes: sizeBytes, Inodes: 1}
+	if hasSpace := s.hasSpaceForReservations(needed); hasSpace || !s.isActivated(r.id) {
+		return hasSpace
+	}
+	paths, freedBytes := s.listClosedSpareDirectories(), int64(0)
+	for _, path := range paths {
+		freedBytes += measureRegularFiles(path).Bytes
+	}
+	if freedBytes == 0 || !s.hasSpaceForReservations(retention.Space{Bytes: max(sizeBytes-freedBytes, 0)}) {
+		return false
+	}
+	return s.volume.ReclaimSpace(r.ctx, freedBytes, func() (err error) {
+		for _, path := range paths {
+			err = errors.Join(err, s.disk.removeAll(path))
+		}
+		return err
+	}) == nil && s.hasSpaceForReservations(needed)
+}
+
+// listClosedSpareDirectories returns the paths of the spare files of the releases that are neither open nor activated.
+func (s *Store) listClosedSpareDirectories() (paths []string) {
+	entries, _ := os.ReadDir(s.getSpareFilesDirectory())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range entries {
+		if id, isDigest := parseDigest(entry.Name()); isDigest && s.releases[id] == nil && !s.isActivatedLocked(id) {
+			paths = append(paths, s.getSpareFilesPath(id))
+		}
+	}
+	return paths
 }
 
 func (r *Release) allocateSpareFile(file int) error {
@@ -79,8 +114,12 @@ func (r *Release) replaceWithSpareFile(file int) error {
 }
 
 // measureSpareFiles returns the space that removeSpareFiles frees.
-func (s *Store) measureSpareFiles() (spare retention.Space) {
-	_ = filepath.WalkDir(s.getSpareFilesDirectory(), func(path string, _ os.DirEntry, _ error) error {
+func (s *Store) measureSpareFiles() retention.Space {
+	return measureRegularFiles(s.getSpareFilesDirectory())
+}
+
+func measureRegularFiles(directory string) (spare retention.Space) {
+	_ = filepath.WalkDir(directory, func(path string, _ os.DirEntry, _ error) error {
 		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
 			spare = spare.Add(retention.Space{Bytes: getAllocatedBytes(info), Inodes: 1})
 		}
