@@ -12,6 +12,7 @@
 | The same with a `--base` older than the eight recent releases | The check fetched only the manifests that the record lists. | It fetches those of the base too. | `TestLaterBasesCountBeyondTheRecentReleases` |
 | The same if only the last variant needed the space of its own base | The origin pins that base until every hash has arrived, and refused a write that came earlier. | If the upload may evict its base, the origin holds that write back and asks for the hashes. | `TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided`, `TestLastVariantEvictsTheRestOfItsBase`, `TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease` |
 | The same after that fix, on Btrfs, on overlayfs or with an origin of an earlier version | Such an origin frees no pack of which the variant keeps a piece, or does not hold the write back. | The own base counts as needed unless the origin answers with `frees_replaced_pieces`. | `TestOwnBaseOfAVariantCountsUnlessTheOriginFreesReplacedPieces`, `TestOnlyAFileSystemWithHolesFreesSinglePieces` |
+| The same if an earlier variant keeps pieces of its base | That base counted only during its own upload. | Without `frees_replaced_pieces`, every base counts. | `TestBaseOfAnEarlierVariantCountsUnlessTheOriginFreesReplacedPieces` |
 
 **Open.** These remedies were rejected by reasoning, and not tried.
 
@@ -23,4 +24,4 @@
 
 **Rejected.** The first fix of the pinned base counted each variant's own base as needed on every origin. That refused variants which fit, and left the same race in a `publish --base` without variants.
 
-**Cost and limits.** Without `frees_replaced_pieces`, which a pack with a hard link also prevents, variants that fit only without their own base are refused. With `--allow-eviction` and a `--base` that is only a rollback release, an upload that cannot fit is refused only once its source is hashed. An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.
+**Cost and limits.** Without `frees_replaced_pieces`, which a pack with a hard link also prevents, variants that fit only without one of their bases are refused. With `--allow-eviction` and a `--base` that is only a rollback release, an upload that cannot fit is refused only once its source is hashed. An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.

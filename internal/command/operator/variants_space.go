@@ -145,7 +145,7 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 }
 
 // measurePeakVariantBytes returns the most space beside kept that the uploads need, each together with the earlier
-// ones and the bases of the later ones, which it pins. Its own base counts too, unless freesReplacedPieces.
+// ones and the bases of the later ones, which it pins. Its own base and the earlier ones count too, unless freesReplacedPieces.
 // recorded are the manifests that the origin has.
 func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest, freesReplacedPieces bool) (peakBytes int64) {
 	recordedByDigest := map[manifest.Digest]*manifest.Manifest{}
@@ -157,7 +157,9 @@ func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest,
 		if variant.baseRelease != nil {
 			baseDigests := variant.listLaterBaseDigests()
 			if !freesReplacedPieces {
-				baseDigests = append(baseDigests, variant.baseRelease.ManifestDigest)
+				for _, uploaded := range p.variants[:index+1] {
+					baseDigests = append(baseDigests, uploaded.baseRelease.ManifestDigest)
+				}
 			}
 			for _, digest := range baseDigests {
 				if base := recordedByDigest[digest]; base != nil {

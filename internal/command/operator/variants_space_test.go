@@ -91,6 +91,17 @@ func TestOwnBaseOfAVariantCountsUnlessTheOriginFreesReplacedPieces(t *testing.T)
 	require.EqualValues(t, 110, p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil, false))
 }
 
+func TestBaseOfAnEarlierVariantCountsUnlessTheOriginFreesReplacedPieces(t *testing.T) {
+	t.Parallel()
+	bases, p := []*manifest.Manifest{newOnePieceManifest(1, 100), newOnePieceManifest(2, 1)}, &publisher{}
+	for _, base := range bases {
+		p.variants = append(p.variants, &publisher{parent: p, baseRelease: &record.Release{ManifestDigest: base.ComputeDigest()}})
+	}
+	p.spaceCheck.manifests = []*manifest.Manifest{newOnePieceManifest(3, 10), newOnePieceManifest(4, 50)}
+	require.EqualValues(t, 60, p.measurePeakVariantBytes(bases, nil, true))
+	require.EqualValues(t, 161, p.measurePeakVariantBytes(bases, nil, false))
+}
+
 func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {
 	t.Parallel()
 	const sizeBytes = 1 << 20
