@@ -168,6 +168,7 @@ func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxA
 		g.logger.Debug("gossip exchange failed", "address", peer.Address, "error", err)
 		return nil
 	}
+	g.successors.addVoters(response.GetVoters(), g.ledger.GetNewest().GetState().Voters)
 	if peer.IsOrigin && request.GetMaxAnswerAgeMilliseconds() > 0 {
 		g.successors.setJoined(peer.Name, response.GetJoinedOrigins(), time.Now())
 	}
@@ -227,8 +228,10 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	if request.GetNeedsMembers() || request.MembersDigest != nil && g.session.IsConnected() && request.GetMembersDigest() != computeMembersDigest(g.peers.getFleet()) {
 		g.peers.encodeMembers(response)
 	}
-	if request.GetMaxAnswerAgeMilliseconds() > 0 && g.peers.getSelf().IsOrigin {
-		response.JoinedOrigins = g.listJoinedOrigins()
+	if request.GetMaxAnswerAgeMilliseconds() > 0 {
+		if response.Voters = g.listKnownVoters(); g.peers.getSelf().IsOrigin {
+			response.JoinedOrigins = g.listJoinedOrigins()
+		}
 	}
 	if request.GetNeedsMoreAnswers() {
 		limit := min(request.GetForwardLimit(), maxCollectionDepth-1)

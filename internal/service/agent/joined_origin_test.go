@@ -172,3 +172,24 @@ func TestRunningServerAwaitsAnOriginThatOnlyTheVoterKnows(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedServerDialsAVoterThatHasJoined(t *testing.T) {
+	for name, isPeerAVoter := range map[string]bool{"an origin has the address": true, "a server has the address": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := newJoinedOriginNetwork(t, "")
+				voterNames := []string{firstOriginName, secondOriginName}
+				if !isPeerAVoter {
+					voterNames = voterNames[1:]
+					peer := network.nodes[thirdOriginName].peers // No membership marks it as an origin.
+					members := []topology.Member{network.server.peers.getSelf(), peer.getSelf()}
+					network.server.peers.setFleet(topology.NewFleet(members, nil))
+					peer.setFleet(topology.NewFleet(append(members, network.nodes[secondOriginName].peers.getSelf()), nil))
+					network.setMembers(secondOriginName, secondOriginName)
+				}
+				network.storeRecord(5, voterNames, firstOriginName, secondOriginName, thirdOriginName)
+				require.NoError(t, network.checkCatchUp())
+			})
+		})
+	}
+}

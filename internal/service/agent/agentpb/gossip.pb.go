@@ -157,6 +157,8 @@ type GossipResponse struct {
 	LacksGroupConfirmation bool `protobuf:"varint,62,opt,name=lacks_group_confirmation,json=lacksGroupConfirmation,proto3" json:"lacks_group_confirmation,omitempty"`
 	// From an origin, if the request has max_answer_age_milliseconds: the origins that it knows, and that are no voters of its record.
 	JoinedOrigins []*trackerpb.Member `protobuf:"bytes,64,rep,name=joined_origins,json=joinedOrigins,proto3" json:"joined_origins,omitempty"`
+	// If the request has max_answer_age_milliseconds, and the voters are only origins: those of them that the peer knows.
+	Voters        []*trackerpb.Member `protobuf:"bytes,65,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *GossipResponse) GetJoinedOrigins() []*trackerpb.Member {
 	return nil
 }
 
+func (x *GossipResponse) GetVoters() []*trackerpb.Member {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // Answer says when the records of a node were merged.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -353,7 +362,7 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01\x12,\n" +
 	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswers\x12#\n" +
 	"\rforward_limit\x18\a \x01(\rR\fforwardLimitB\x11\n" +
-	"\x0f_members_digest\"\xc0\x04\n" +
+	"\x0f_members_digest\"\xf6\x04\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -367,7 +376,8 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\x11has_applied_patch\x18< \x01(\bR\x0fhasAppliedPatch\x12#\n" +
 	"\rnewest_digest\x18= \x01(\fR\fnewestDigest\x128\n" +
 	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmation\x12C\n" +
-	"\x0ejoined_origins\x18@ \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\rjoinedOriginsJ\x04\b\x06\x10\aJ\x04\b?\x10@\"u\n" +
+	"\x0ejoined_origins\x18@ \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\rjoinedOrigins\x124\n" +
+	"\x06voters\x18A \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\x06votersJ\x04\b\x06\x10\aJ\x04\b?\x10@\"u\n" +
 	"\x06Answer\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12)\n" +
 	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMilliseconds\x12#\n" +
@@ -398,11 +408,12 @@ var file_internal_service_agent_agentpb_gossip_proto_depIdxs = []int32{
 	4, // 1: rackswarm.gossip.v1.GossipResponse.topology:type_name -> rackswarm.tracker.v1.Topology
 	2, // 2: rackswarm.gossip.v1.GossipResponse.answers:type_name -> rackswarm.gossip.v1.Answer
 	3, // 3: rackswarm.gossip.v1.GossipResponse.joined_origins:type_name -> rackswarm.tracker.v1.Member
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 4: rackswarm.gossip.v1.GossipResponse.voters:type_name -> rackswarm.tracker.v1.Member
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_agent_agentpb_gossip_proto_init() }
