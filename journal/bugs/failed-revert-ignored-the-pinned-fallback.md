@@ -6,7 +6,7 @@
 
 **Cause.** `replaceFailedFallback` searched only `Retained`, which has two entries by default.
 
-**Fix.** It also tries the record's fallback if the server holds that, and its rollout was good. The conditions of a first revert to it apply.
+**Fix.** It also tries the record's fallback if the server holds that, and its rollout was good. The conditions of a first revert to it apply. It [comes last](pinned-fallback-evicted-the-working-release.md).
 
 **Cost.** One more hook. The server may not have run that release before.
 

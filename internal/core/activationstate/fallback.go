@@ -106,16 +106,26 @@ func (v *View) replaceWithdrawnFallback() {
 	}
 }
 
-// replaceFailedFallback follows a failed revert with one to the next older good release that the server retains, or holds as the record's fallback.
+// replaceFailedFallback follows a failed revert with one to the next older good release that the server retains, or else holds as the record's fallback.
+// The latter comes last, since a switch to it removes a release from Retained.
 func (v *View) replaceFailedFallback() {
 	if v.Failure.RevertCause == "" || !v.config.RevertsOnFailure || !v.inputs.IsCaughtUp || v.IsRestored && v.IsPending(v.Selected) {
 		return
 	}
-	candidates := append([]Release{v.LastGood}, v.Retained...)
-	if pinned := newRelease(rollout.GetFallback(v.Channel)); pinned.Position.Compare(v.SkippedPosition) > 0 && !v.isWrongVariant(pinned) && !v.isBlockedFallback(pinned) {
-		candidates = append(candidates, pinned)
+	next := v.selectOlderFallback(append([]Release{v.LastGood}, v.Retained...))
+	if pinned := newRelease(rollout.GetFallback(v.Channel)); next == (Release{}) &&
+		pinned.Position.Compare(v.SkippedPosition) > 0 && !v.isWrongVariant(pinned) && !v.isBlockedFallback(pinned) {
+		next = v.selectOlderFallback([]Release{pinned})
 	}
-	var next Release
+	if next != (Release{}) {
+		v.Failure.Cause += fmt.Sprintf("; the revert to release %q failed: %s", v.Fallback.Name, v.Failure.RevertCause)
+		v.Failure.RevertCause = ""
+		v.setFallback(next, v.Failure.ReleasePosition)
+	}
+}
+
+// selectOlderFallback returns the newest good release of candidates that precedes Fallback, or zero.
+func (v *View) selectOlderFallback(candidates []Release) (next Release) {
 	for _, release := range candidates {
 		isGood := release == v.LastGood && v.isLastResort(release, v.Failure.ReleasePosition) ||
 			slices.Contains(v.inputs.HeldDigests, release.ManifestDigest) && !v.isWithdrawn(release, v.Failure.ReleasePosition) &&
@@ -125,9 +135,5 @@ func (v *View) replaceFailedFallback() {
 			next = release
 		}
 	}
-	if next != (Release{}) {
-		v.Failure.Cause += fmt.Sprintf("; the revert to release %q failed: %s", v.Fallback.Name, v.Failure.RevertCause)
-		v.Failure.RevertCause = ""
-		v.setFallback(next, v.Failure.ReleasePosition)
-	}
+	return next
 }

@@ -244,3 +244,15 @@ func TestFailedRevertGoesOnToTheHeldFallbackOfAPlan(t *testing.T) {
 		require.Equal(t, append([]string{"switch v3", "load v3", "switch v2", "load v2"}, test.expected...), s.runActions(), name)
 	}
 }
+
+func TestFailedRevertPrefersARetainedReleaseToTheFallbackOfAPlan(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	retained := s.channel.Active
+	skipped := s.publishRelease("v2")
+	s.publishRelease("v3")
+	require.Equal(t, []string{"switch v3", "load v3"}, s.runActions())
+	s.channel.Plan = &record.Plan{ReleasePosition: s.publishRelease("v4").Position, Fallback: skipped}
+	s.inputs.HeldDigests = append(s.inputs.HeldDigests, retained.ManifestDigest, skipped.ManifestDigest)
+	s.failingActions = []string{"load v2", "load v3", "load v4"}
+	require.Equal(t, []string{"switch v4", "load v4", "switch v3", "load v3", "switch v1", "load v1"}, s.runActions())
+}
