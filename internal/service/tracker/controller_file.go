@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/legacyreload"
 	"rackswarm/internal/core/rollout"
@@ -161,12 +162,27 @@ func (t *Tracker) runControllerSaver(ctx context.Context) {
 		t.observation.notifyChange()
 		t.mutex.Unlock()
 		view := t.group.GetControllerView()
-		if t.events.ObserveController(view); view.IsCurrent {
-			writes.runWrite(func() { saveState(view.Log.State) })
-		}
+		t.saveAndObserveView(view, func() { writes.runWrite(func() { saveState(view.Log.State) }) }, t.events.ObserveController)
 		startedAt := time.Now()
 		t.publishAssignments(view)
 		wakeup.Sleep(ctx, min(controllerIdleFactor*time.Since(startedAt), controllerInterval))
+	}
+}
+
+// saveAndObserveView calls save if view is current. observe follows it if view has an unsaved success, which a restart
+// could undo. Otherwise observe comes first, so that the events of view precede those of a command during save.
+func (t *Tracker) saveAndObserveView(view consensus.ControllerView, save func(), observe func(consensus.ControllerView)) {
+	t.mutex.Lock()
+	hasUnsavedSuccess := t.controller.hasUnsavedSuccess(view.Log.State)
+	t.mutex.Unlock()
+	if !hasUnsavedSuccess {
+		observe(view)
+	}
+	if view.IsCurrent {
+		save()
+	}
+	if hasUnsavedSuccess {
+		observe(view)
 	}
 }
 

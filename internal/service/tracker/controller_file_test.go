@@ -31,19 +31,30 @@ func TestHungWriteDelaysTheAssignmentsOnlyOnce(t *testing.T) {
 	})
 }
 
+func newViewWithResult(version uint64, result rollout.Result) consensus.ControllerView {
+	channel := rollout.Channel{Rollouts: []*rollout.Rollout{{Position: record.Position{Generation: 1, Sequence: 1}, Result: result}}}
+	return consensus.ControllerView{IsCurrent: true, Log: rollout.Log{State: rollout.State{Version: version, Channels: map[string]rollout.Channel{record.DefaultChannel: channel}}}}
+}
+
 func TestSnapshotShowsASuccessOnlyAfterItsSave(t *testing.T) {
-	newView := func(version uint64, result rollout.Result) consensus.ControllerView {
-		channel := rollout.Channel{Rollouts: []*rollout.Rollout{{Position: record.Position{Generation: 1, Sequence: 1}, Result: result}}}
-		return consensus.ControllerView{IsCurrent: true, Log: rollout.Log{State: rollout.State{Version: version, Channels: map[string]rollout.Channel{record.DefaultChannel: channel}}}}
-	}
-	f, succeeded := newFixture(t), newView(3, rollout.ResultSucceeded)
-	f.publishAssignments(newView(1, rollout.ResultNone))
+	f, succeeded := newFixture(t), newViewWithResult(3, rollout.ResultSucceeded)
+	f.publishAssignments(newViewWithResult(1, rollout.ResultNone))
 	require.EqualValues(t, 1, f.selectShownState(succeeded.Log.State).Version)
-	require.EqualValues(t, 2, f.selectShownState(newView(2, rollout.ResultNone).Log.State).Version)
+	require.EqualValues(t, 2, f.selectShownState(newViewWithResult(2, rollout.ResultNone).Log.State).Version)
 	require.EqualValues(t, 2, f.selectShownState(succeeded.Log.State).Version, "a snapshot must not precede an earlier one")
 
 	f.observation.changed = make(chan struct{})
 	f.publishAssignments(succeeded)
 	require.Nil(t, f.observation.changed, "the watches need a new snapshot")
-	require.EqualValues(t, 4, f.selectShownState(newView(4, rollout.ResultSucceeded).Log.State).Version)
+	require.EqualValues(t, 4, f.selectShownState(newViewWithResult(4, rollout.ResultSucceeded).Log.State).Version)
+}
+
+func TestEventLogReceivesASuccessOnlyAfterItsSave(t *testing.T) {
+	f := newFixture(t)
+	f.publishAssignments(newViewWithResult(1, rollout.ResultNone))
+	for result, expected := range map[rollout.Result][]string{rollout.ResultNone: {"observe", "save"}, rollout.ResultSucceeded: {"save", "observe"}} {
+		var calls []string
+		f.saveAndObserveView(newViewWithResult(2, result), func() { calls = append(calls, "save") }, func(consensus.ControllerView) { calls = append(calls, "observe") })
+		require.Equal(t, expected, calls, result)
+	}
 }
