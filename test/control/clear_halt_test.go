@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -47,4 +48,46 @@ func TestClearHaltEndsNoBakeOfARestartingCanary(t *testing.T) {
 		require.Zero(t, w.findRollout("v2").StepIndex, "downtime %s", downtime)
 		w.requireSuccess("v2")
 	}
+}
+
+func TestClearHaltEndsNoBakeOfACanaryUnderMaintenance(t *testing.T) {
+	for name, stopAgent := range map[string]func(*server){"running agent": func(*server) {}, "clean exit": (*server).stopProcess, "power loss": (*server).killProcess} {
+		t.Run(name, func(t *testing.T) {
+			w, plan := newWorld(t, 1, nil, 1, 2), newRackPlan()
+			canary := w.servers[0]
+			plan.BakeDuration = 10 * time.Minute
+			w.deployUntilBaking(plan)
+			w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+			w.waitUntil("the applied cordon", func() bool { return canary.report.IsCordoned })
+			canary.servedName = ""
+			w.waitUntil("the failed checks", func() bool { return canary.report.Health == rollout.HealthUnhealthy })
+			stopAgent(canary)
+			w.runFor(time.Second)
+			w.requireCommit(record.ActionClearHalt, w.clearHalt)
+			w.runFor(2 * rollout.SilenceTimeout)
+			canary.servedName = "v2"
+			w.requireCommit(record.ActionUncordon, w.cordonServers())
+			if w.runFor(5 * time.Second); canary.isDown {
+				canary.startProcess()
+			}
+			w.runFor(time.Minute)
+			require.Zero(t, w.findRollout("v2").StepIndex)
+			w.runFor(2 * plan.BakeDuration)
+			w.requireSuccess("v2")
+		})
+	}
+}
+
+func TestClearHaltUnderACordonAcceptsAnEarlierFailure(t *testing.T) {
+	w, plan := newWorld(t, 1, nil, 2, 2), newRackPlan()
+	plan.RollsBack = false
+	w.deployUntilBaking(plan)
+	w.servers[0].servedName = ""
+	w.waitUntil("the halt", func() bool { return w.findRollout("v2").IsHalted() })
+	w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+	w.waitUntil("the applied cordon", func() bool { return w.servers[0].report.IsCordoned })
+	w.requireCommit(record.ActionClearHalt, w.clearHalt)
+	w.runFor(time.Second)
+	w.requireCommit(record.ActionUncordon, w.cordonServers())
+	require.Equal(t, rollout.ResultSucceeded, w.waitForResult("v2"))
 }

@@ -24,7 +24,7 @@ func (p *pass) applyClearHalt() {
 		}
 		rollout.HaltClearedPosition = cleared
 		for name, entry := range rollout.Entries {
-			if entry.RecordPosition.Compare(cleared) >= 0 || entry.IsExempt && entry.Phase == PhaseObserved { // The latter matters only to CountSilentServers.
+			if entry.RecordPosition.Compare(cleared) >= 0 || p.isUnaffectedByClearHalt(name, entry) {
 				continue
 			}
 			if entry.Phase == PhaseAbsent && p.byName[name] == nil || entry.HasLostDisk && p.byName[name] != nil && p.byName[name].IsReachable {
@@ -41,6 +41,14 @@ func (p *pass) applyClearHalt() {
 			rollout.Entries[name] = entry
 		}
 	}
+}
+
+// isUnaffectedByClearHalt reports whether the observed server has applied its cordon without a failure or a silence,
+// or is exempt, so that its entry matters only to CountSilentServers.
+func (p *pass) isUnaffectedByClearHalt(nodeName string, entry Entry) bool {
+	server := p.byName[nodeName]
+	isUnderMaintenance := entry.Cause == "" && !entry.IsSilent() && server != nil && server.Report.IsCordoned
+	return entry.Phase == PhaseObserved && (isUnderMaintenance || entry.IsExempt)
 }
 
 // hasDepartedWithoutFailure reports whether the server has exited cleanly after a successful activation, so that clear-halt has nothing to excuse.
