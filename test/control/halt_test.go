@@ -168,3 +168,21 @@ func TestRetryOfALaterCanaryDefersNoRollback(t *testing.T) {
 	w.runFor(time.Minute)
 	require.Equal(t, rollout.ResultRolledBack, w.findRollout("v2").Result)
 }
+
+func TestRetryOfACanaryThatAwaitsALaterReleaseDefersNoRollback(t *testing.T) {
+	for _, reverts := range []bool{true, false} {
+		w, plan := newWorld(t, 1, func(config *activationstate.Config) { config.RevertsOnFailure = reverts }, 5), newRackPlan()
+		plan.Steps, plan.MaxFailureCount, plan.BakeDuration = nil, 1, time.Hour
+		w.defects["v2"] = defect{kind: defectFailsHook, serverName: "r0-0"}
+		w.deployUntilBaking(plan)
+		w.servers[0].verifiedAt[computeDigest("v3")] = w.now + 24*time.Hour
+		w.requireCommit(record.ActionStage, w.stageRelease("v3", record.Selector{Server: "r0-0"}))
+		w.runFor(time.Minute)
+		w.requireCommit(record.ActionRetryHook, retryHooks)
+		w.runFor(time.Minute)
+		require.Equal(t, rollout.ResultNone, w.findRollout("v2").Result, "reverts: %t", reverts)
+		w.servers[1].servedName = ""
+		w.runFor(time.Minute)
+		require.Equal(t, rollout.ResultRolledBack, w.findRollout("v2").Result, "reverts: %t", reverts)
+	}
+}

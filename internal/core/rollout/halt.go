@@ -117,7 +117,16 @@ func (p *pass) isFinal(rollout *Rollout, failure Failure) bool {
 	server := p.byName[failure.NodeName]
 	canRetry := server != nil && failure.Presence != PresenceLost && (server.IsReachable || server.SilentTime < LossTimeout) &&
 		!server.hasPassed(rollout.Position)
-	return failure.IsDefinite() && (!failure.IsRetrying || !canRetry)
+	return failure.IsDefinite() && (!failure.IsRetrying || !canRetry || !failure.IsRetry && p.skipsPlannedRelease(rollout, server))
+}
+
+// skipsPlannedRelease reports whether server runs a release below that of the plan of rollout, and is assigned one above it.
+func (p *pass) skipsPlannedRelease(rollout *Rollout, server *Server) bool {
+	if !p.isInRunningPlan(p.channel, rollout.Position) || server.Report.RunningPosition == rollout.Position {
+		return false
+	}
+	assigned := p.selectRelease(server)
+	return assigned != nil && assigned.Position.Compare(rollout.Position) > 0
 }
 
 // applyHalt sets halt wherever failures exceed a limit. A plan has its own limit, also after its success while it
