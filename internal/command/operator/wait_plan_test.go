@@ -13,6 +13,7 @@ import (
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func newPlannedChannel(fallback *record.Release) record.Channel {
@@ -96,4 +97,20 @@ func TestRollbackOfAPlanIsNotSupersededByThatPlan(t *testing.T) {
 	reselected.SelectedPosition = fixture.NewestPosition
 	_, err = runPlanWait(t, channel, rollingBack, fixture.NewSnapshot(record.Channel{Active: &reselected}, server))
 	require.ErrorIs(t, err, ErrSuperseded)
+}
+
+func TestRollbackOfAPlanEndsBesideACanaryThatAwaitsALaterRelease(t *testing.T) {
+	isRolledBack := func(running *record.Release) bool {
+		channel := newPlannedChannel(earlier)
+		channel.Staged, channel.Canaries = later, []record.Selector{{Server: "a"}}
+		canary := fixture.NewServer("a", fixture.WithActive(running, fleetstatus.HookSucceeded))
+		returned := fixture.NewServer("b", fixture.WithActive(channel.GetPlanRollback(), fleetstatus.HookSucceeded))
+		snapshot := fixture.NewSnapshot(channel.ApplyPlanRollback(), canary, returned)
+		fixture.EditRollout(snapshot, channel.GetPlanRollback()).Result = controller.ResultSucceeded
+		result, err := runPlanWait(t, channel, snapshot)
+		require.ErrorIs(t, err, ErrActivationFailed)
+		return result.IsRolledBack
+	}
+	require.True(t, isRolledBack(later))
+	knownissue.ExpectFailure(t, "the wait for a plan's rollback includes a canary that runs the fallback, and cannot download its later release", !isRolledBack(earlier))
 }
