@@ -13,6 +13,6 @@
 **Cost.** One field in the report and in the agent's state. A server that has died before its cordon needs `retry-hook` or `clear-halt` after `uncordon`.
 
 **Open.** A server that has not stored the cordon records its maintenance as a fault, which fails a good plan after `uncordon` unless `clear-halt` precedes that. This concerns one that is unreachable at `cordon`, is killed at the same moment, or returns to an earlier block snapshot. Its reports are the same as after a fault just before the cordon, and there is no common clock, so the fault counts. `TestCrashJustAfterACordonFailsNoPlan` and `TestMaintenanceOfAServerThatWasUnreachableAtItsCordonFailsNoPlan` are expected failures.
-The same holds for a full disk, and for the state of an earlier version, which never has the cordon: `TestRestartUnderACordonThatTheStateLacksFailsNoPlan`. To take the cordon from the stored record at the start was rejected by reading. A full disk lacks that too, and it does not show whether a stored fault has preceded the cordon.
+The same holds for a full or hung disk, for which no fix was attempted, and for the state of an earlier version, which never has the cordon: `TestRestartUnderACordonThatTheStateLacksFailsNoPlan`. To take the cordon from the stored record at the start was rejected by reading. A full disk lacks that too, and it does not show whether a stored fault has preceded the cordon.
 
 **Tests.** `TestReturnUnderACordonEndsOnlyASilenceWithoutACrash` and `TestCordonErasesNoEarlierCrash`.
