@@ -8,7 +8,7 @@
 
 **Fix.** A node notes the origins that a record from a peer drops from the voters or states as removed. Until its next membership it neither awaits nor names them, unless another origin names them, since they may have joined again. The response has the addresses, and the server dials them. Trackers with their own disks and mounts ignore the successors. After a new mount they await them, since the disks may be snapshots.
 
-The tester then showed the same wait for a joined origin that a command had made a voter, which was a regression of the change to named voters. If the voters are only origins, every peer now sends their addresses too.
+The tester then showed the same wait for a joined origin that a command had made a voter, which was a regression of the change to named voters. If the voters are only origins, every peer now sends their addresses too. A second tester moved an origin to another address meanwhile, so a server dials both the stored and the received one.
 
 **Cost.** In an ephemeral fleet, each response to a node that catches up or confirms a switch lists the origins.
 
@@ -16,4 +16,4 @@ The tester then showed the same wait for a joined origin that a command had made
 
 **Rejected.** By reasoning only: to await only the origins that every answering voter names. A voter that was stopped before its successor joined would then be a quorum again.
 
-**Tests.** `TestRestartedServerAwaitsNoRemovedOrigin`, `TestOriginNamesNoRemovedOriginAsJoined`, `TestRestartedServerDialsAnOriginThatOnlyTheVoterKnows`, `TestRestartedServerDialsAVoterThatHasJoined`, `TestOriginsAloneAreNoQuorumWithoutAnOriginThatJoinedLater`. `TestRestartedServerAwaitsNoRemovedOriginThatWasNoVoterOfItsRecord` is an expected failure.
+**Tests.** `TestRestartedServerAwaitsNoRemovedOrigin`, `TestOriginNamesNoRemovedOriginAsJoined`, `TestRestartedServerDialsAnOriginThatOnlyTheVoterKnows`, `TestRestartedServerDialsAVoterThatHasJoined`, `TestRestartedServerDialsTheNewAddressOfAnOrigin`, `TestOriginsAloneAreNoQuorumWithoutAnOriginThatJoinedLater`. `TestRestartedServerAwaitsNoRemovedOriginThatWasNoVoterOfItsRecord` is an expected failure.

@@ -135,11 +135,12 @@ func (g *gossip) listAwaitedPeers(poll witness.Poll) []topology.Member {
 func (g *gossip) findPeers(names []string) (peers []topology.Member) {
 	for _, name := range names {
 		peer, isKnown := g.peers.getFleet().FindMember(name)
-		if !isKnown {
-			peer, isKnown = g.successors.findJoined(name)
-		}
 		if isKnown && !g.peers.isSelf(peer) {
 			peers = append(peers, peer)
+		}
+		// Either address of an origin that has moved may be the later one.
+		if joined, isJoined := g.successors.findJoined(name); isJoined && joined.Address != peer.Address && !g.peers.isSelf(joined) {
+			peers = append(peers, joined)
 		}
 	}
 	return peers

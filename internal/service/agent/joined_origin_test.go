@@ -193,3 +193,13 @@ func TestRestartedServerDialsAVoterThatHasJoined(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedServerDialsTheNewAddressOfAnOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newJoinedOriginNetwork(t, thirdOriginName)
+		moved := network.nodes[secondOriginName].peers.getSelf()
+		moved.Address = thirdOriginName
+		network.server.peers.setFleet(topology.NewFleet(append([]topology.Member{moved}, network.server.peers.getFleet().ListMembers()...), nil))
+		require.NoError(t, network.checkCatchUp())
+	})
+}
