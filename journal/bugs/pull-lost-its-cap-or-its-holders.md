@@ -8,7 +8,7 @@
 
 **Fix.** The cap covers every location that has been a source. A source that the trackers have lost stays until a stall. A first attempt kept the cap only while there was no source, and missed the second case.
 The next one added more distant holders beside a kept one, whose cap then lasted; a second tester found that. A kept source now counts in the distances.
-The stall that dropped it then admitted two distances, and a third tester saw a pull cross a capped site link after the holder in its rack had stopped. Such a stall now adds no distance.
+The stall that dropped it then admitted two distances, and a third tester saw a pull cross a capped site link after the holder in its rack had stopped. A fourth saw that after a power loss, if the stall preceded the trackers' timeout. A distance whose sources are dropped now reduces the number of admitted ones.
 
 **Tests.** `TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap`, `TestStallThatDropsALostSourceAdmitsOneDistance`.
 

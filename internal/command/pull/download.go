@@ -125,26 +125,27 @@ func (d *download) updateSources(ctx context.Context) {
 			d.lastError.Store(nil)
 		} else if time.Since(progressAt) > stallTimeout {
 			progressAt = time.Now()
-			d.recordStall(snapshot)
+			d.recordStall()
 		}
 		d.exchange.SetFleet(topology.NewFleet(d.applySnapshot(snapshot), nil))
 	}
 }
 
-// recordStall admits the holders at one more distance, unless the stall drops a source that the trackers have lost.
-func (d *download) recordStall(snapshot *fleetstatus.Snapshot) {
-	if d.isStalled.Load() || len(listUnreachableSources(*d.sources.Load(), snapshot.Nodes)) == 0 {
-		d.addedDistanceCount++
-	}
+// recordStall admits the holders at one more distance.
+func (d *download) recordStall() {
+	d.addedDistanceCount++
 	d.stallCount.Add(1)
 	d.isStalled.Store(true)
 }
 
 // applySnapshot stores and returns the sources, and applies their cap. A source that the trackers have lost stays until a stall.
 func (d *download) applySnapshot(snapshot *fleetstatus.Snapshot) []topology.Member {
-	var keptSources []topology.Member
-	if !d.isStalled.Load() {
-		keptSources = listUnreachableSources(*d.sources.Load(), snapshot.Nodes)
+	previous := *d.sources.Load()
+	keptSources := listUnreachableSources(previous, snapshot.Nodes)
+	if d.isStalled.Load() { // The distances of the dropped sources admit no others in their stead.
+		remaining := slices.DeleteFunc(slices.Clone(previous), func(source topology.Member) bool { return slices.Contains(keptSources, source) })
+		d.addedDistanceCount = max(0, d.addedDistanceCount-countDistances(d.Location, previous)+countDistances(d.Location, remaining))
+		keptSources = nil
 	}
 	sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, d.addedDistanceCount, keptSources...)
 	for _, source := range sources {

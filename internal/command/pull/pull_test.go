@@ -124,10 +124,18 @@ func TestStallThatDropsALostSourceAdmitsOneDistance(t *testing.T) {
 	require.Equal(t, holders[:1], d.applySnapshot(snapshot))
 	snapshot.Nodes[0].IsReachable = false
 	require.Equal(t, holders[:1], d.applySnapshot(snapshot))
-	d.recordStall(snapshot)
+	d.recordStall()
 	require.Equal(t, holders[1:2], d.applySnapshot(snapshot))
-	d.recordStall(snapshot)
+	d.recordStall()
 	require.Equal(t, holders[1:], d.applySnapshot(snapshot))
+
+	d.addedDistanceCount, snapshot.Nodes[0].IsReachable = 0, true
+	d.isStalled.Store(false)
+	require.Equal(t, holders[:1], d.applySnapshot(snapshot))
+	d.recordStall()
+	require.Equal(t, holders[:2], d.applySnapshot(snapshot))
+	snapshot.Nodes[0].IsReachable = false
+	require.Equal(t, holders[1:2], d.applySnapshot(snapshot), "the stall precedes the trackers' timeout")
 }
 
 func TestServersOfTheSitePrecedeItsOriginWithoutARack(t *testing.T) {

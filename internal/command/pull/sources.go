@@ -43,6 +43,15 @@ func selectSources(nodes []fleetstatus.NodeStatus, digest manifest.Digest, locat
 	})
 }
 
+// countDistances returns the number of distinct distances of sources from location.
+func countDistances(location topology.Location, sources []topology.Member) int {
+	distances := map[int]bool{}
+	for _, source := range sources {
+		distances[computeDistance(location, source)] = true
+	}
+	return len(distances)
+}
+
 // listUnreachableSources returns those of sources that the trackers do not reach. This machine may still reach them.
 func listUnreachableSources(sources []topology.Member, nodes []fleetstatus.NodeStatus) []topology.Member {
 	isReachable := make(map[string]bool, len(nodes))
