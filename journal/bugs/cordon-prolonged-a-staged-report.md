@@ -10,6 +10,8 @@
 
 **A second tester** stopped an agent for 5 s, which moved the end to its restart. A server that has staged the release now also stays done while it is unreachable or reopens the release.
 
+**Open.** The restart of an ephemeral server still moves the end, since `updateServers` forgets a server that has left, and its return raises the count. No fix was attempted. `TestRestartOfAnEphemeralServerDoesNotProlongTheReportOfAStagedRelease` is an expected failure.
+
 **Tests.** `TestMaintenanceDoesNotProlongTheReportOfAStagedRelease`, `TestRestartDoesNotProlongTheReportOfAStagedRelease`.
 
 **Cost.** As for an active release, the report does not show that a server downloads a staged release again. `status` does.

@@ -10,6 +10,8 @@
 
 **Regression.** A second tester found that this refused an S3 prefix with one excluded placeholder. A prefix is a directory, so it is accepted again.
 
-**Cost.** None.
+**Open.** An artifact with one excluded layer is still refused, and by reading so is a hub's repository or directory with one excluded file: every `snapshot` is a `Selection`, whether or not it names a file. No fix was attempted, and the check stays, since it prevents a wrong release. `TestArtifactWhoseOnlyFileIsExcludedIsADirectory` is an expected failure.
+
+**Cost.** That refusal.
 
 **Tests.** `TestBucketWhoseOnlyFileIsExcludedIsRefused`, `TestPrefixWhoseOnlyObjectIsExcludedIsADirectory`.

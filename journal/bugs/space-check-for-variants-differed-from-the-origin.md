@@ -22,6 +22,13 @@
 | Variants that miss the space by about 1 MB or less pass the check, evict and are refused. The check omits piece headers and block rounding; whether that is the whole error is unknown. | A fixed margin has no proven bound. | `TestVariantsThatLeaveNoRoomForPieceHeadersGetNoConsent` |
 | An origin of an earlier version that takes over a later variant counts its copy of an earlier one twice, and gets no consent. | Adding that variant's size in the command restores the consent without room, and so loses last copies. | `TestOriginOfAnEarlierVersionThatTakesOverMayEvictForVariants` |
 
+Two fixes above have caused regressions, which a later tester found. No fix was attempted for either, and their expected failures show the causes.
+
+| Bug | Why its cause stays | Expected failure |
+|---|---|---|
+| With `frees_replaced_pieces`, a replaced piece counts as free, but the origin frees only its whole blocks. A variant that replaces thousands of small files between kept ones passes the check, so an earlier one evicts and it is refused. | Counting the own base on every origin is the rejected fix below. | `TestReplacedPieceThatFreesNoBlockCountsForVariants` |
+| Without it, the base of an earlier variant counts although no variant keeps a piece of it, so variants that fit are refused. | Omitting that base lost last copies. | `TestWhollyReplacedBaseOfAnEarlierVariantNeedsNoSpace` |
+
 **Rejected.** The first fix of the pinned base counted each variant's own base as needed on every origin. That refused variants which fit, and left the same race in a `publish --base` without variants.
 
 **Cost and limits.** Without `frees_replaced_pieces`, which a pack with a hard link also prevents, variants that fit only without one of their bases are refused. With `--allow-eviction` and a `--base` that is only a rollback release, an upload that cannot fit is refused only once its source is hashed. An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.
