@@ -10,9 +10,10 @@
 | The same for variants that reuse a plan's fallback | The fallback and earlier canaries counted as evictable. | They count as pinned, as on the origin. | `TestVariantsThatReuseTheFallbackOfAPlanEvict` |
 | The first variant evicted last copies, and the second was refused | Each upload pins the bases of the later variants. | Each variant must fit with the earlier ones and those bases. | `TestVariantsThatFitOnlyWithoutTheirLaterBasesEvictNoRelease` |
 | The same with a `--base` older than the eight recent releases | The check fetched only the manifests that the record lists. | It fetches those of the base too. | `TestLaterBasesCountBeyondTheRecentReleases` |
-| The same if only the last variant needed the space of its own base | The origin pins that base until every hash has arrived, and refused a write that came earlier. | If the upload may evict its base, the origin holds that write back and asks for the hashes. | `TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided`, `TestLastVariantEvictsTheRestOfItsBase`, `TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease` |
-| The same after that fix, on Btrfs, on overlayfs or with an origin of an earlier version | Such an origin frees no pack of which the variant keeps a piece, or does not hold the write back. | The own base counts as needed unless the origin answers with `frees_replaced_pieces`. | `TestOwnBaseOfAVariantCountsUnlessTheOriginFreesReplacedPieces`, `TestOnlyAFileSystemWithHolesFreesSinglePieces` |
-| The same if an earlier variant keeps pieces of its base | That base counted only during its own upload. | Without `frees_replaced_pieces`, every base counts. | `TestBaseOfAnEarlierVariantCountsUnlessTheOriginFreesReplacedPieces` |
+| The same if only the last variant needed the space of its own base | The origin pins that base until every hash has arrived, and refused a write that came earlier. | If the upload may evict its base, the origin holds that write back and asks for the hashes. | `TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided`, `TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease` |
+| The same after that fix, on Btrfs, on overlayfs or with an origin of an earlier version | Such an origin frees no pack of which the variant keeps a piece, or does not hold the write back. | The own base counts as needed. | `TestOwnBaseOfAVariantCountsAsNeeded` |
+| The same if an earlier variant keeps pieces of its base | That base counted only during its own upload. | Every base counts. | `TestBaseOfAnEarlierVariantCountsAsNeeded` |
+| The same on tmpfs and ext4, if a variant replaces thousands of small files between kept ones | Origins that can punch holes were exempt from the last two fixes, but free only the whole blocks of a piece. | Every base counts on every origin. | `TestReplacedPieceThatFreesNoBlockCountsForVariants` |
 
 **Open.** These remedies were rejected by reasoning, and not tried.
 
@@ -22,13 +23,11 @@
 | Variants that miss the space by about 1 MB or less pass the check, evict and are refused. The check omits piece headers and block rounding; whether that is the whole error is unknown. | A fixed margin has no proven bound. | `TestVariantsThatLeaveNoRoomForPieceHeadersGetNoConsent` |
 | An origin of an earlier version that takes over a later variant counts its copy of an earlier one twice, and gets no consent. | Adding that variant's size in the command restores the consent without room, and so loses last copies. | `TestOriginOfAnEarlierVersionThatTakesOverMayEvictForVariants` |
 
-Two fixes above have caused regressions, which a later tester found. No fix was attempted for either, and their expected failures show the causes.
+Counting every base refuses some variants that fit, before any eviction.
 
 | Bug | Why its cause stays | Expected failure |
 |---|---|---|
-| With `frees_replaced_pieces`, a replaced piece counts as free, but the origin frees only its whole blocks. A variant that replaces thousands of small files between kept ones passes the check, so an earlier one evicts and it is refused. | Counting the own base on every origin is the rejected fix below. | `TestReplacedPieceThatFreesNoBlockCountsForVariants` |
-| Without it, the base of an earlier variant counts although no variant keeps a piece of it, so variants that fit are refused. | Omitting that base lost last copies. | `TestWhollyReplacedBaseOfAnEarlierVariantNeedsNoSpace` |
+| A variant that fits only if it evicts the replaced part of its own base is refused. | Both attempts lost last copies: omitting that base on every origin, and only on those that can punch holes. | `TestLastVariantEvictsTheRestOfItsBase` |
+| The base of an earlier variant counts although no variant keeps a piece of it. | Omitting that base lost last copies. Omitting it only in this case was not attempted. | `TestWhollyReplacedBaseOfAnEarlierVariantNeedsNoSpace` |
 
-**Rejected.** The first fix of the pinned base counted each variant's own base as needed on every origin. That refused variants which fit, and left the same race in a `publish --base` without variants.
-
-**Cost and limits.** Without `frees_replaced_pieces`, which a pack with a hard link also prevents, variants that fit only without one of their bases are refused. With `--allow-eviction` and a `--base` that is only a rollback release, an upload that cannot fit is refused only once its source is hashed. An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.
+**Cost and limits.** Variants that fit only without one of their bases are refused. With `--allow-eviction` and a `--base` that is only a rollback release, an upload that cannot fit is refused only once its source is hashed. An origin without the consent is measured again before each upload. If the first variant needs both a lapse and an eviction, the command is refused, and must be repeated.

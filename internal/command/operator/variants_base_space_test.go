@@ -21,10 +21,7 @@ func TestReplacedPieceThatFreesNoBlockCountsForVariants(t *testing.T) {
 	p := &publisher{}
 	p.variants = []*publisher{{parent: p, baseRelease: &record.Release{ManifestDigest: base.ComputeDigest()}}}
 	p.spaceCheck.manifests = []*manifest.Manifest{next}
-	expectedBytes := p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil, false)
-	require.EqualValues(t, pieceSize*pieceCount*3/2, expectedBytes)
-	knownissue.ExpectFailure(t, "the space check for variants counts a replaced piece as free although it has no whole block",
-		p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil, true) < expectedBytes)
+	require.EqualValues(t, pieceSize*pieceCount*3/2, p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil))
 }
 
 func TestWhollyReplacedBaseOfAnEarlierVariantNeedsNoSpace(t *testing.T) {
@@ -35,7 +32,7 @@ func TestWhollyReplacedBaseOfAnEarlierVariantNeedsNoSpace(t *testing.T) {
 	}
 	p.spaceCheck.manifests = []*manifest.Manifest{newOnePieceManifest(3, 100), newOnePieceManifest(4, 100)}
 	const expectedBytes = 201 // Each upload needs two large pieces, and the second base.
-	peakBytes := p.measurePeakVariantBytes(bases, nil, false)
+	peakBytes := p.measurePeakVariantBytes(bases, nil)
 	require.GreaterOrEqual(t, peakBytes, int64(expectedBytes))
-	knownissue.ExpectFailure(t, "without frees_replaced_pieces, the space check counts the base of an earlier variant that keeps none of its pieces", peakBytes > expectedBytes)
+	knownissue.ExpectFailure(t, "the space check counts the base of an earlier variant that keeps none of its pieces", peakBytes > expectedBytes)
 }

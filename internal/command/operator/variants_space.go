@@ -136,7 +136,7 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 		return "", err
 	}
 	kept := p.omitEvictable(recorded) // space includes the space of the others.
-	neededBytes, availableBytes := p.measurePeakVariantBytes(recorded, kept, space.FreesReplacedPieces), space.AvailableBytes
+	neededBytes, availableBytes := p.measurePeakVariantBytes(recorded, kept), space.AvailableBytes
 	if neededBytes <= availableBytes {
 		return "", nil
 	}
@@ -145,9 +145,9 @@ func (p *publisher) checkVariantSpace(ctx context.Context, client *upload.Client
 }
 
 // measurePeakVariantBytes returns the most space beside kept that the uploads need, each together with the earlier
-// ones and the bases of the later ones, which it pins. Its own base and the earlier ones count too, unless freesReplacedPieces.
+// ones and the bases of all variants: an upload pins those of the later ones, and a replaced piece of another may free no block.
 // recorded are the manifests that the origin has.
-func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest, freesReplacedPieces bool) (peakBytes int64) {
+func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest) (peakBytes int64) {
 	recordedByDigest := map[manifest.Digest]*manifest.Manifest{}
 	for _, release := range recorded {
 		recordedByDigest[release.ComputeDigest()] = release
@@ -156,10 +156,8 @@ func (p *publisher) measurePeakVariantBytes(recorded, kept []*manifest.Manifest,
 		pinned := slices.Clone(p.spaceCheck.manifests[:index+1])
 		if variant.baseRelease != nil {
 			baseDigests := variant.listLaterBaseDigests()
-			if !freesReplacedPieces {
-				for _, uploaded := range p.variants[:index+1] {
-					baseDigests = append(baseDigests, uploaded.baseRelease.ManifestDigest)
-				}
+			for _, uploaded := range p.variants[:index+1] {
+				baseDigests = append(baseDigests, uploaded.baseRelease.ManifestDigest)
 			}
 			for _, digest := range baseDigests {
 				if base := recordedByDigest[digest]; base != nil {

@@ -82,24 +82,22 @@ func TestOriginOfAnEarlierVersionThatTakesOverMayEvictForVariants(t *testing.T) 
 	knownissue.ExpectFailure(t, "an origin that ignores uploaded_digests counts its copy of an earlier variant twice", checkSpaceAfterTakeover(t, false) != "")
 }
 
-func TestOwnBaseOfAVariantCountsUnlessTheOriginFreesReplacedPieces(t *testing.T) {
+func TestOwnBaseOfAVariantCountsAsNeeded(t *testing.T) {
 	t.Parallel()
 	base, p := newOnePieceManifest(1, 100), &publisher{}
 	p.variants = []*publisher{{parent: p, baseRelease: &record.Release{ManifestDigest: base.ComputeDigest()}}}
 	p.spaceCheck.manifests = []*manifest.Manifest{newOnePieceManifest(2, 10)}
-	require.EqualValues(t, 10, p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil, true))
-	require.EqualValues(t, 110, p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil, false))
+	require.EqualValues(t, 110, p.measurePeakVariantBytes([]*manifest.Manifest{base}, nil))
 }
 
-func TestBaseOfAnEarlierVariantCountsUnlessTheOriginFreesReplacedPieces(t *testing.T) {
+func TestBaseOfAnEarlierVariantCountsAsNeeded(t *testing.T) {
 	t.Parallel()
 	bases, p := []*manifest.Manifest{newOnePieceManifest(1, 100), newOnePieceManifest(2, 1)}, &publisher{}
 	for _, base := range bases {
 		p.variants = append(p.variants, &publisher{parent: p, baseRelease: &record.Release{ManifestDigest: base.ComputeDigest()}})
 	}
 	p.spaceCheck.manifests = []*manifest.Manifest{newOnePieceManifest(3, 10), newOnePieceManifest(4, 50)}
-	require.EqualValues(t, 60, p.measurePeakVariantBytes(bases, nil, true))
-	require.EqualValues(t, 161, p.measurePeakVariantBytes(bases, nil, false))
+	require.EqualValues(t, 161, p.measurePeakVariantBytes(bases, nil))
 }
 
 func TestEarlierAttemptThatOccupiesNoSpaceAddsNoneForVariants(t *testing.T) {

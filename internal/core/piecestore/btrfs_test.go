@@ -74,11 +74,6 @@ func TestConsentOnBtrfsEvictsAReleaseIfTheRestOfItsPackExceedsTheReserve(t *test
 	knownissue.ExpectFailure(t, "on Btrfs, an upload with consent is refused if the rest of the evicted release's pack exceeds the reserve", err != nil)
 }
 
-func TestOnlyAFileSystemWithHolesFreesSinglePieces(t *testing.T) {
-	require.True(t, newFullOrigin(t).CanFreeSinglePieces())
-	require.False(t, newInterleavedBtrfsOrigin(t, 40*testPieceSize).CanFreeSinglePieces())
-}
-
 func TestMeasuredSpaceOnBtrfsSufficesForAnUploadThatSharesPiecesWithARollbackRelease(t *testing.T) {
 	o, consent := newInterleavedBtrfsOrigin(t, 40*testPieceSize), retention.EvictionConsent{IsGranted: true}
 	o.entries = nil

@@ -58,18 +58,6 @@ func (s *Store) MeasureUploadSpace(consent retention.EvictionConsent, uploadedDi
 	return usage.computeAvailableBytes(retention.ClassUpload)
 }
 
-// CanFreeSinglePieces reports whether the removal of any piece frees its blocks, whatever remains in its pack.
-func (s *Store) CanFreeSinglePieces() bool {
-	s.deletionMutex.Lock()
-	defer s.deletionMutex.Unlock()
-	for _, space := range s.measurePacks(false) {
-		if space.holeBlockSize == 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // HasSpaceFor reports whether the missing pieces of release fit if only cache is deleted.
 func (s *Store) HasSpaceFor(release *manifest.Manifest) bool {
 	s.deletionMutex.Lock()

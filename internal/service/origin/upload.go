@@ -97,7 +97,7 @@ func (o *Origin) GetSpace() upload.Space {
 
 // MeasureSpace implements upload.Backend.
 func (o *Origin) MeasureSpace(consent retention.EvictionConsent, uploadedDigests ...manifest.Digest) upload.Space {
-	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(consent, uploadedDigests...), FreesReplacedPieces: o.engine.CanFreeSinglePieces()}
+	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(consent, uploadedDigests...)}
 }
 
 // explainShortage adds to a *piecestore.LastCopyError the names of the releases, and the remedies.

@@ -46,8 +46,6 @@ type Backend interface {
 type Space struct {
 	// AvailableBytes counts the free space and the releases that would be evicted.
 	AvailableBytes int64
-	// FreesReplacedPieces, which only MeasureSpace sets, means that an upload that may evict its base gains the space of each piece that it does not keep.
-	FreesReplacedPieces bool
 }
 
 // MaxReplicatedCount limits OpenRequest.ReplicatedDigests.

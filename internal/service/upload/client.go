@@ -121,7 +121,7 @@ func (c *Client) MeasureSpace(ctx context.Context, allowsEviction bool, uploaded
 		request.UploadedDigests = append(request.UploadedDigests, digest[:])
 	}
 	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_GetManifests{GetManifests: request}}, nil)
-	return Space{AvailableBytes: response.GetAvailableBytes(), FreesReplacedPieces: response.GetFreesReplacedPieces()}, err
+	return Space{AvailableBytes: response.GetAvailableBytes()}, err
 }
 
 // FindRelease returns the retained release of channel called name, or nil.

@@ -35,9 +35,7 @@ func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 		}
 		space = backend.MeasureSpace(s.buildConsent(request.GetAllowsEviction()), uploadedDigests...)
 	}
-	response := &uploadpb.Response{
-		AvailableBytes: space.AvailableBytes, FreesReplacedPieces: space.FreesReplacedPieces, NamedRelease: s.server.namedReleases[request.GetReleaseName()],
-	}
+	response := &uploadpb.Response{AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
 	// Encoding the manifests as part of response would copy them twice.
 	manifestsField := response.ProtoReflect().Descriptor().Fields().ByName("manifests").Number()
 	var buffers [][]byte

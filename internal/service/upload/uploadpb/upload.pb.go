@@ -990,8 +990,6 @@ type Response struct {
 	Manifests [][]byte `protobuf:"bytes,3,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// For GetManifests: the space for new pieces, counting the releases that would be evicted.
 	AvailableBytes int64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	// For GetManifests.measures_space: an upload can use the space of those pieces of its base that it does not keep.
-	FreesReplacedPieces bool `protobuf:"varint,22,opt,name=frees_replaced_pieces,json=freesReplacedPieces,proto3" json:"frees_replaced_pieces,omitempty"`
 	// For SetDeltaBase: the origin holds all of the base.
 	HasDeltaBase bool `protobuf:"varint,9,opt,name=has_delta_base,json=hasDeltaBase,proto3" json:"has_delta_base,omitempty"`
 	// For Open and SetDeltaBase: the highest revision of the encodings that the origin decodes. Absent below 2.
@@ -1077,13 +1075,6 @@ func (x *Response) GetAvailableBytes() int64 {
 		return x.AvailableBytes
 	}
 	return 0
-}
-
-func (x *Response) GetFreesReplacedPieces() bool {
-	if x != nil {
-		return x.FreesReplacedPieces
-	}
-	return false
 }
 
 func (x *Response) GetHasDeltaBase() bool {
@@ -1325,15 +1316,14 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\x89\x05\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xd5\x04\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fneeds_hashes\x18\n" +
 	" \x01(\bR\vneedsHashes\x126\n" +
 	"\afailure\x18\x02 \x01(\v2\x1c.rackswarm.upload.v2.FailureR\afailure\x12\x1c\n" +
 	"\tmanifests\x18\x03 \x03(\fR\tmanifests\x12'\n" +
-	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x122\n" +
-	"\x15frees_replaced_pieces\x18\x16 \x01(\bR\x13freesReplacedPieces\x12$\n" +
+	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12$\n" +
 	"\x0ehas_delta_base\x18\t \x01(\bR\fhasDeltaBase\x12%\n" +
 	"\x0edelta_revision\x18\x14 \x01(\rR\rdeltaRevision\x12A\n" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
