@@ -12,4 +12,7 @@
 
 **Limit.** A server that has not reported its cordon is still excused, since its maintenance [counts as a failure](cordon-erased-an-earlier-crash.md), which `clear-halt` accepts.
 
+**Open.** A second tester showed the same if the host is off at `clear-halt`, as on `57610f4`. Its entry is then absent, and its last report is unhealthy. No fix was attempted, since no tester could have tried it.
+`TestClearHaltEndsNoBakeOfACanaryThatIsDownUnderACordon` is an expected failure.
+
 **Tests.** `TestClearHaltEndsNoBakeOfACanaryUnderMaintenance` and `TestClearHaltUnderACordonAcceptsAnEarlierFailure`.

@@ -8,6 +8,7 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestClearHaltDoesNotApplyToAReplacedRollback(t *testing.T) {
@@ -76,6 +77,35 @@ func TestClearHaltEndsNoBakeOfACanaryUnderMaintenance(t *testing.T) {
 			w.requireSuccess("v2")
 		})
 	}
+}
+
+func TestClearHaltEndsNoBakeOfACanaryThatIsDownUnderACordon(t *testing.T) {
+	endsBake := func(clearsHalt bool) bool {
+		w, plan := newWorld(t, 1, nil, 1, 2), newRackPlan()
+		canary := w.servers[0]
+		plan.BakeDuration = 10 * time.Minute
+		w.deployUntilBaking(plan)
+		w.requireCommit(record.ActionCordon, w.cordonServers("r0-0"))
+		w.waitUntil("the applied cordon", func() bool { return canary.report.IsCordoned })
+		canary.servedName = ""
+		w.waitUntil("the failed checks", func() bool { return canary.report.Health == rollout.HealthUnhealthy })
+		canary.killProcess()
+		if w.runFor(2 * rollout.SilenceTimeout); clearsHalt {
+			w.requireCommit(record.ActionClearHalt, w.clearHalt)
+		}
+		w.runFor(time.Second)
+		canary.servedName = "v2"
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		// The run ends with the step, since checkStep would fail the test at the next activation.
+		for startTime := w.now; w.now-startTime < time.Minute && w.findRollout("v2").StepIndex == 0; w.runFor(time.Millisecond) {
+			if canary.isDown && w.now-startTime > 2*time.Second {
+				canary.startProcess()
+			}
+		}
+		return w.findRollout("v2").StepIndex > 0
+	}
+	require.False(t, endsBake(false))
+	knownissue.ExpectFailure(t, "clear-halt excuses an absent canary for its failed checks under a cordon", endsBake(true))
 }
 
 func TestClearHaltUnderACordonAcceptsAnEarlierFailure(t *testing.T) {
