@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -199,6 +200,38 @@ func TestDrainThatIsCancelledAfterItsWriteNeedsAnUndrainOnlyIfItHasStarted(t *te
 		cancel()
 		require.Equal(t, hasStarted, activator.machine.IsDrained)
 	}
+}
+
+func TestDrainWhoseGrantEndsDuringItsWriteIsNotAttempted(t *testing.T) {
+	server := newTestServer(t, "true")
+	server.activateRelease("v1")
+	server.hook.PreActivationCommand = "exec sleep 600"
+	server.publishRelease("v2")
+	activator := server.openActivator()
+	var isGrantEnded, isAttempted atomic.Bool
+	activator.writeHistory = func(next history, path string) error {
+		if next.State.IsDrained && !isGrantEnded.Load() {
+			server.inputs.Assignment.GrantedPosition, server.inputs.Fleet.Limits.IsPaused = record.Position{}, true
+			isGrantEnded.Store(true)
+			activator.Wake()
+		}
+		return next.write(path)
+	}
+	hasEnded := make(chan struct{})
+	activator.config.FlushReport = func(ctx context.Context) { // directly precedes the start of a hook
+		if !isAttempted.Swap(true) {
+			<-ctx.Done()
+			close(hasEnded)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	running.Go(func() { activator.Run(ctx) })
+	wakeup.Signal(hasEnded).Wait(ctx)
+	cancel()
+	running.Wait()
+	require.True(t, isGrantEnded.Load())
+	knownissue.ExpectFailure(t, "the drain races with the decision that cancels it", isAttempted.Load())
 }
 
 // failedWriteCases are the activations of a server that has run v1. isTolerated is set if they proceed without a stored state.
