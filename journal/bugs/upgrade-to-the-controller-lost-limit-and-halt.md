@@ -13,7 +13,7 @@ The controller counts the hooks that old agents report, and delays a grant in th
 Markers that were never cancelled stopped old agents for good after a hook that the upgrade itself had interrupted.
 
 **Cost and limits.** The 10 s, and one call to each rack peer for each channel with hooks at an agent's start.
-Two [limits](../../docs/activation.md#during-an-upgrade) belong to the old program, by its source. An agent that reaches neither a peer nor a tracker cannot be told of slots or halts.
+Two limits belong to the old program, by its source. An agent that reaches neither a peer nor a tracker cannot be told of slots or halts.
 And it does not report its `--max-hook-failures`, so the controller assumes 2; more markers would halt a server whose operator has allowed more failures.
 
 **A slow switch.** An old agent reports its hook only after its switch, which can outlast the 10 s. Its claim also calls the trackers, so it now occupies a slot from that call until it reports a wait, the release or a failure, for up to a minute.

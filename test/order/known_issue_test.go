@@ -1,7 +1,6 @@
 package order
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -46,21 +45,4 @@ func TestLostRecordOfAnUnknownCommandCausesNoFork(t *testing.T) {
 		return hasFork || holder.readActive() == "v2"
 	})
 	knownissue.ExpectFailure(t, "a server with the lost record of an unknown command ignores later commands until a recovery", hasFork)
-}
-
-func TestAgentOfTheFourthVersionFollowsAnUpgradedCommand(t *testing.T) {
-	t.Parallel()
-	u := newRollingUpgrade(t, "fourth-version", oneSite)
-	u.startWithFirstRelease()
-	u.publish(0, "v2", "--wait").RequireSuccess(t)
-	old := u.agents[0]
-	u.upgradeNodes(slices.Concat(u.trackers, u.origins, u.agents[1:])...)
-	u.binary = u.newBinary
-	u.runCommand(0, "rollback", "v1").RequireSuccess(t)
-	isRefused := false
-	e2e.WaitUntil(t, "the old agent has stored or refused the rollback", func() bool {
-		isRefused = strings.Contains(u.getServers()[old.name].Reason, refusalOfNewRecord)
-		return isRefused || strings.Contains(old.ReadStderr(), "action=rollback")
-	})
-	knownissue.ExpectFailure(t, "an agent of the fourth version ignores every command of the upgraded binary", isRefused)
 }

@@ -98,3 +98,14 @@ func TestMergeIsRefusedIfTheOtherFleetHasRotatedItsKey(t *testing.T) {
 	killNodes(staging.trackers...)
 	requireRefused(t, production.runCommand(0, args...), "no other history")
 }
+
+func (f *fleet) waitForNewestRecord(peers ...*node) {
+	paths, err := filepath.Glob(f.getPath(f.trackers[0].name, "records", "*.record"))
+	require.NoError(f.tb, err)
+	e2e.WaitUntil(f.tb, "the nodes have stored the newest record", func() bool {
+		return !slices.ContainsFunc(peers, func(peer *node) bool {
+			stored, _ := filepath.Glob(f.getPath(peer.name, "state", "records", fmt.Sprintf("1.%d.*.record", len(paths))))
+			return len(stored) == 0
+		})
+	})
+}

@@ -56,7 +56,7 @@ func (r *Rollout) findFault() Condition {
 		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && !server.awaitsVariant && server.cannotDownload(r.Release)
 		hasRevertFailed := server.Phase == PhaseSkipped && server.IsSwitched
 		return slices.Contains([]Phase{PhaseFailed, PhaseLost, PhaseSilent, PhaseUnhealthy}, server.Phase) || hasRevertFailed || server.IsDuplicate ||
-			server.Source.UnreachableReason == ReasonFirstVersion || server.Source.IsReachable && isBroken
+			server.Source.UnreachableReason == ReasonOtherVersion || server.Source.IsReachable && isBroken
 	})
 	blocked := r.listReachable(func(server *Node) bool {
 		return r.IsBlocked(server) ||

@@ -261,8 +261,8 @@ func (s *Snapshot) describeFormerCanary(local *ChannelReport, release *record.Re
 	return fmt.Sprintf("release %q was activated here after %q; only a rollback or a new release replaces it", local.ActiveRelease, release.Name)
 }
 
-// ReasonFirstVersion is the NodeStatus.UnreachableReason of a node that runs and connects, but is refused.
-const ReasonFirstVersion = "it runs the first version, whose reports are refused; upgrade it"
+// ReasonOtherVersion is the NodeStatus.UnreachableReason of a node that runs and connects, but is refused.
+const ReasonOtherVersion = "it runs another version of rackswarm, and is refused; upgrade it"
 
 // describeAvailability applies what the trackers and the operators know about node, whatever it reports.
 func (s *Snapshot) describeAvailability(node *Node) {
@@ -271,7 +271,7 @@ func (s *Snapshot) describeAvailability(node *Node) {
 	case !source.IsReachable:
 		node.State, node.Reason = StateUnreachable, source.UnreachableReason
 		node.IsReady, node.IsScheduler, node.BytesPerSecond = false, false, 0
-		if source.UnreachableReason == ReasonFirstVersion {
+		if source.UnreachableReason == ReasonOtherVersion {
 			node.State = StateFailed
 		}
 	case source.IsDuplicate:

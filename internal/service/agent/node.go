@@ -34,7 +34,6 @@ import (
 
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/legacyreload"
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/core/storage"
@@ -196,8 +195,6 @@ func (n *node) createComponents() (err error) {
 		return response, n.dialer.Call(ctx, address, GossipPath, request, response, maxGossipResponseSize)
 	}
 	n.routes.Handle("POST "+GossipPath, transport.NewHandler(maxGossipRequestSize, n.gossip.handleRequest))
-	n.routes.Handle("POST "+version1ReloadPath, transport.NewHandler(maxGossipRequestSize, n.answerVersion1Peer))
-	n.routes.Handle("POST "+legacyreload.Path, transport.NewHandler(legacyreload.MaxMessageSize, n.answerLegacyPeer))
 
 	// Releases and pieces may be on other file systems than the state.
 	n.disk = diskprobe.New(n.session.NotifyStatusChanged,
@@ -234,7 +231,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	<-n.peers.loaded
 	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.advertiser.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run, n.announceToLegacyPeers} {
+	for _, run := range []func(context.Context){n.advertiser.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"rackswarm/internal/core/legacyreload"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -45,11 +44,11 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	t.registerRereads(server, mux)
 	routes := http.NewServeMux()
 	routes.Handle("/", transport.RequireOperator(mux))
-	routes.Handle("POST "+legacyreload.Path, transport.NewHandler(legacyreload.MaxMessageSize, t.answerLegacyAgent))
 	routes.Handle("POST "+trackerpb.PathRelay, transport.NewHandler(trackerpb.MaxMessageSize, t.listRelayedReports))
 	routes.Handle("POST "+trackerpb.PathHolders, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listHolders)))
 	handleReadOnly("GET "+eventlog.Path, t.events)
 	routes.Handle("GET "+eventlog.Path, t.events) // for the other members
+	server.HandleOtherVersion(trackerpb.StreamProtocol, t.refuseOtherVersion)
 	t.group.Register(server, routes)
 	return routes
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +45,6 @@ type controller struct {
 	// listed holds the servers of the last pass, by name.
 	listed    map[string]*listedServer
 	passCount uint64
-	// legacyProcessStates is the last result of probeLegacyAgents, by node name.
-	legacyProcessStates map[string]processState
 	// expiringSince is zero unless this tracker expires the silent ephemeral nodes.
 	expiringSince time.Time
 }
@@ -59,9 +56,6 @@ func (c *controller) notifyChange() {
 
 // runController advances the rollouts while this tracker leads, until ctx is cancelled.
 func (t *Tracker) runController(ctx context.Context) {
-	var prober sync.WaitGroup
-	defer prober.Wait()
-	prober.Go(func() { t.runLegacyProbes(ctx) })
 	ticker := time.NewTicker(controllerInterval)
 	defer ticker.Stop()
 	for {
@@ -84,7 +78,6 @@ func (t *Tracker) runController(ctx context.Context) {
 
 func (t *Tracker) buildControllerInput(view consensus.ControllerView) rollout.Input {
 	input := rollout.Input{Fleet: view.Newest.GetState(), Servers: t.listControlledServers(view.LeaderSince)}
-	input.PredatesController = isLegacyRecord(view.Newest)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()

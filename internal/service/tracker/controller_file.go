@@ -6,13 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/legacyreload"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -24,6 +24,8 @@ const (
 	controllerFileName = "controller.pb"
 	// attemptFileName is the file in which versions before the controller kept activation attempts.
 	attemptFileName = "attempts.pb"
+	// haltMarkerPrefix begins the names in that file which stand for a halt, and for no server.
+	haltMarkerPrefix = "tracker-halt/"
 	// maxSaveDelay is the longest time for which a write of controllerFileName delays the assignments.
 	maxSaveDelay = 2 * time.Second
 )
@@ -97,7 +99,7 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 		unfinished := map[topology.Member]rollout.ImportedResult{}
 		for _, attempt := range list.GetAttempts() {
 			isCleared := record.DecodePosition(attempt.GetHaltClearedPosition()).Compare(fleet.GetChannel(list.GetChannel()).HaltClearedPosition) < 0
-			if !isCleared && !legacyreload.IsHaltMarker(attempt) && slices.Contains([]trackerpb.Attempt_Outcome{trackerpb.Attempt_OUTCOME_STARTED, trackerpb.Attempt_OUTCOME_FAILED}, attempt.GetOutcome()) {
+			if !isCleared && !strings.HasPrefix(attempt.GetNodeName(), haltMarkerPrefix) && slices.Contains([]trackerpb.Attempt_Outcome{trackerpb.Attempt_OUTCOME_STARTED, trackerpb.Attempt_OUTCOME_FAILED}, attempt.GetOutcome()) {
 				server := topology.Member{Name: attempt.GetNodeName(), Location: topology.Location{Site: attempt.GetSite(), Rack: attempt.GetRack()}}
 				unfinished[server] = t.classifyAttempt(attempt, list.GetChannel(), position)
 			}
@@ -111,8 +113,8 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 		}
 	}
 	// One pass derives the halts, and lists the servers without an attempt as absent.
-	if newest := t.ledger.GetNewest(); state.Version > 0 || isLegacyRecord(newest) {
-		state = rollout.Advance(state, rollout.Input{Fleet: fleet, PredatesController: isLegacyRecord(newest), Servers: t.listControlledServers(time.Now()), ListeningTime: rollout.LossTimeout})
+	if newest := t.ledger.GetNewest(); state.Version > 0 || newest != nil && newest.PredatesVersion5 {
+		state = rollout.Advance(state, rollout.Input{Fleet: fleet, Servers: t.listControlledServers(time.Now()), ListeningTime: rollout.LossTimeout})
 		state.Version++
 	}
 	return state

@@ -93,12 +93,11 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 			Member: topologyMember, HasReport: status.details != nil, IsReachable: isReachable,
 			HasDeparted: member.GetHasDeparted() && !isReachable || hasLeft, HasLeft: hasLeft, JoinPosition: listed.joinPosition,
 			SilentTime: min(t.measureSilence(status, now), listeningTime), FollowsCleanExit: status.followsCleanExit, RemovalPosition: listed.removalPosition,
-			HasExited: t.controller.legacyProcessStates[member.GetName()] == processEnded, RecordPosition: record.DecodePosition(status.details.GetRecordPosition()),
+			RecordPosition: record.DecodePosition(status.details.GetRecordPosition()),
 		}
 		for _, activation := range t.listActivations(member, status) {
 			server.Report, server.HealthyTime, server.RequestTime = activation.Report, status.measureHealthyTime(activation), activation.measureRequestTime(now)
-			server.Report.IsHookRunning = activation.IsHookRunning || activation.PredatesController && t.holdsLegacyClaim(server.Name, activation, now)
-			servers[activation.name] = append(servers[activation.name], t.applyFirstVersionHook(server, status, now))
+			servers[activation.name] = append(servers[activation.name], server)
 		}
 	}
 	t.controller.reportOrder.removeUnlisted(now)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"rackswarm/internal/format/record"
 )
 
 // maxSessionsPerName limits the processes that claim one name.
@@ -19,11 +17,8 @@ type node struct {
 	// lastReport is the report of the owner, or of the previous owner. It is never nil.
 	lastReport *report
 	witness    witnessState
-	// firstVersionHelloAt is the time of the last hello under the name, if its report had version 1 and was refused.
-	firstVersionHelloAt time.Time
-	// firstVersionFailedPosition is that of the release whose hook that hello reported as failed, or zero.
-	firstVersionFailedPosition record.Position
-	legacyClaims               map[string]legacyClaim // by channel
+	// otherVersionHelloAt is the time of the last hello under the name that was refused for its protocol version.
+	otherVersionHelloAt time.Time
 }
 
 // addSession probes the other sessions of the name: after a power loss, the

@@ -17,7 +17,7 @@ func TestRefusedNodeIsFailedUntilItStopsConnecting(t *testing.T) {
 		require.NoError(t, f.save())
 		f.restart(f.directory)
 		f.mutex.Lock()
-		f.nodes[name].firstVersionHelloAt = time.Now()
+		f.nodes[name].otherVersionHelloAt = time.Now()
 		f.mutex.Unlock()
 		for _, expected := range []fleetstatus.State{fleetstatus.StateFailed, fleetstatus.StateUnreachable} {
 			require.Equal(t, expected, f.GetSnapshot().DescribeFleet("", time.Now()).Servers[0].State)

@@ -172,9 +172,6 @@ func (t *Tracker) handleHello(identity credentials.Identity, message *trackerpb.
 	if limit := t.handshakes.GetStreamLimit(); t.sessionCount >= limit {
 		return nil, fmt.Errorf("node %q: %w of %d streams, which follows from the tracker's RLIMIT_NOFILE", opened.member.Name, errLimitReached, limit)
 	}
-	if known := t.nodes[opened.member.Name]; known != nil {
-		known.recordFirstVersionHello(message.GetDetails(), now)
-	}
 	if refusal != nil {
 		return nil, refusal
 	}

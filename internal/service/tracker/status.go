@@ -116,8 +116,8 @@ func (t *Tracker) measureSilence(status *report, now time.Time) time.Duration {
 func explainUnreachable(entry *trackerpb.Member, known *node, now time.Time) string {
 	silence := now.Sub(known.lastReport.receivedAt).Round(time.Second)
 	switch {
-	case now.Sub(known.firstVersionHelloAt) < fleetstatus.AbsenceTimeout:
-		return fleetstatus.ReasonFirstVersion
+	case now.Sub(known.otherVersionHelloAt) < fleetstatus.AbsenceTimeout:
+		return fleetstatus.ReasonOtherVersion
 	case entry.GetHasDeparted() && known.lastReport.receivedAt.IsZero():
 		return "shut down cleanly; no report since the tracker started"
 	case entry.GetHasDeparted() && (known.owner == nil || known.owner.hasDeparted):

@@ -106,5 +106,5 @@ func isPermanent(err error) bool {
 	if status, isStatus := errors.AsType[*transport.StatusError](err); isStatus {
 		return status.Code != http.StatusServiceUnavailable
 	}
-	return transport.IsAuthenticationError(err) || errors.Is(err, record.ErrInvalid)
+	return transport.IsAuthenticationError(err) || errors.Is(err, record.ErrInvalid) || errors.Is(err, transport.ErrOtherVersion)
 }

@@ -75,12 +75,15 @@ func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Con
 		return nil, err
 	}
 	config := d.trusted.ClientTLSConfig()
-	config.NextProtos = append([]string{protocol}, d.extraProtocols...)
+	config.NextProtos = append(listOfferedProtocols(protocol), d.extraProtocols...)
 	conn, err := performHandshake(ctx, socket, d.trusted, tls.Client, config)
 	if err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s for protocol %q: %w", address, protocol, err)
 	}
-	if conn.protocol != protocol {
+	if selected, isSameVersion := cutVersion(conn.protocol); !isSameVersion {
+		conn.Close()
+		return nil, fmt.Errorf("%s: %w", address, ErrOtherVersion)
+	} else if selected != protocol {
 		conn.Close()
 		return nil, fmt.Errorf("%s does not serve protocol %q", address, protocol)
 	}

@@ -160,7 +160,7 @@ func (s *Server) addQueueing(ctx context.Context, socket net.Conn, config *tls.C
 		return nil
 	}
 	selectConfig := func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-		if isStream := slices.Contains(hello.SupportedProtos, s.queue.protocol); isStream || slices.Contains(hello.SupportedProtos, backgroundProtocol) {
+		if isStream := slices.Contains(hello.SupportedProtos, versionPrefix+s.queue.protocol); isStream || slices.Contains(hello.SupportedProtos, backgroundProtocol) {
 			err = waitInQueue(isStream)
 		}
 		return config, err

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +44,7 @@ type Server struct {
 	trusted         *credentials.Credentials
 	logger          *slog.Logger
 	handlers        map[string]StreamHandler
+	refusalHandlers map[string]StreamHandler
 	viewerRoutes    *http.ServeMux
 	publisherRoutes sync.Map // the set of names that AllowPublishers has opened
 	downloaders     downloaderAccess
@@ -61,6 +61,7 @@ func NewServer(trusted *credentials.Credentials, logger *slog.Logger) *Server {
 		trusted:         trusted,
 		logger:          logger,
 		handlers:        map[string]StreamHandler{},
+		refusalHandlers: map[string]StreamHandler{},
 		viewerRoutes:    newViewerRoutes(),
 		connectionSlots: semaphore.NewWeighted(MaxConnectionCount),
 		handshakeSlots:  semaphore.NewWeighted(MaxHandshakeCount),
@@ -91,7 +92,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
 
 	config := s.trusted.ServerTLSConfig()
-	config.NextProtos = slices.Sorted(maps.Keys(s.handlers))
+	config.NextProtos = s.listServedProtocols()
 	if s.queue != nil {
 		connections.Go(func() { s.releaseHandshakes(ctx) })
 	}
@@ -169,11 +170,10 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *t
 	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
 	defer stopClosing()
 
-	protocol := conn.protocol
-	if protocol == "" {
-		protocol = httpProtocol // the default of clients without ALPN
-	}
-	if conn.peer.IsViewer() {
+	protocol, isSameVersion := cutVersion(conn.protocol)
+	if !isSameVersion {
+		s.refuseOtherVersion(ctx, conn)
+	} else if conn.peer.IsViewer() {
 		s.serveViewer(ctx, conn, protocol)
 	} else if handler, isRegistered := s.handlers[protocol]; isRegistered && (protocol == httpProtocol || s.isOpenTo(conn.peer, protocol)) {
 		handler(ctx, conn)

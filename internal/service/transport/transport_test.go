@@ -135,7 +135,7 @@ func TestUnauthorizedClientReachesNoHandler(t *testing.T) {
 	require.True(t, IsAuthenticationError(err))
 
 	for _, config := range []*tls.Config{foreign.ClientTLSConfig(), {InsecureSkipVerify: true}} {
-		config.VerifyConnection, config.NextProtos = nil, []string{testProtocol}
+		config.VerifyConnection, config.NextProtos = nil, listOfferedProtocols(testProtocol)
 		conn, err := tls.Dial("tcp", address, config)
 		require.NoError(t, err)
 		_, err = conn.Read(make([]byte, 1))

@@ -42,7 +42,7 @@ func (c *Client) listAncestorsBefore(ctx context.Context, newest *record.Record,
 		return c.verifyRecords(response.GetEnvelopes())
 	})
 	return sortDistinctRecords(slices.DeleteFunc(slices.Concat(pages...), func(older *record.Record) bool {
-		return older.State.Position.Compare(position) >= 0 || !newest.DescendsFrom(older) // An earlier version ignores the request's bound.
+		return older.State.Position.Compare(position) >= 0 || !newest.DescendsFrom(older)
 	}))
 }
 
