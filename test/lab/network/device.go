@@ -15,6 +15,8 @@ type device struct {
 	namespace *Namespace
 	link      netlink.Link
 	address   netip.Addr // invalid for a bridge port
+	// burstBytes is the size of its token bucket, or zero if it is not shaped.
+	burstBytes uint32
 }
 
 // deriveMAC returns the locally administered MAC address of an IPv4 address.

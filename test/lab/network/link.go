@@ -81,12 +81,24 @@ func (d *device) shape(bitsPerSecond int64, queue time.Duration) error {
 	if bitsPerSecond == 0 {
 		limitBytes = 1 // no packet fits
 	}
-	return d.namespace.netlink.QdiscReplace(&netlink.Tbf{
-		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: d.link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
+	handle, index := d.namespace.netlink, d.link.Attrs().Index
+	filter := &netlink.Tbf{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
 		Rate:       bytesPerSecond,
 		Buffer:     netlink.Xmittime(bytesPerSecond, burstBytes),
 		Limit:      limitBytes,
-	})
+	}
+	isSmaller := burstBytes < d.burstBytes
+	d.burstBytes = burstBytes
+	if err := handle.QdiscReplace(filter); err != nil || !isSmaller {
+		return err
+	}
+	// The filter splits an offloaded batch only as it enters the queue, so a queued batch above burstBytes would never
+	// leave. Replacing and deleting the queue drops it, and a filter without a queue creates one of limitBytes.
+	queueDiscipline := &netlink.GenericQdisc{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(2, 0), Parent: netlink.MakeHandle(1, 1)}, QdiscType: "bfifo",
+	}
+	return errors.Join(handle.QdiscAdd(queueDiscipline), handle.QdiscDel(queueDiscipline), handle.QdiscReplace(filter))
 }
 
 func (d *device) readShapedCounter() (Counter, error) {

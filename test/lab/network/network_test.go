@@ -121,3 +121,38 @@ func TestRackPoolCarriesLocalTraffic(t *testing.T) {
 	require.GreaterOrEqual(t, pool.PayloadBytes, int64(transferBytes))
 	require.Zero(t, traffic[rack.Name].Reverse.PayloadBytes)
 }
+
+func TestLoweredRateSlowsABusyLinkWithoutBlockingIt(t *testing.T) {
+	ring := buildRing(t, 0, 0)
+	from, to, uplink := ring.Racks[0].Hosts[0], ring.Racks[1].Hosts[0], ring.Racks[0].Uplink
+	sender, receiver, err := connectPair(t.Context(), from.Namespace, to.Namespace, to.Address)
+	require.NoError(t, err)
+	var group errgroup.Group
+	group.Go(func() error {
+		for block := make([]byte, transferBytes); ; {
+			if _, err := sender.Write(block); err != nil {
+				return err
+			}
+		}
+	})
+	defer func() {
+		require.NoError(t, errors.Join(sender.Close(), receiver.Close()))
+		require.Error(t, group.Wait())
+	}()
+	require.NoError(t, receiver.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = io.CopyN(io.Discard, receiver, 4*transferBytes)
+	require.NoError(t, err)
+
+	// The queue now holds batches of 64 KiB, and 10 ms at the new rate are 25 kB.
+	require.NoError(t, uplink.SetRateShare(0.1))
+	before, err := uplink.readTraffic()
+	require.NoError(t, err)
+	startedAt := time.Now()
+	for carried := (Traffic{}); carried.Reverse.PayloadBytes < transferBytes; carried = carried.Subtract(before) {
+		_, err = io.CopyN(io.Discard, receiver, 64<<10)
+		require.NoError(t, err, "the link has carried %d bytes at the lower rate", carried.Reverse.PayloadBytes)
+		carried, err = uplink.readTraffic()
+		require.NoError(t, err)
+	}
+	require.Less(t, 8*transferBytes/time.Since(startedAt).Seconds(), 0.11*float64(uplink.BitsPerSecond), "bits per second")
+}
