@@ -59,7 +59,9 @@ func (r *run) setRate(_ context.Context, step scenario.Step, nodes []*testbed.No
 	links, err := r.selectLinks(step, nodes)
 	for _, link := range links {
 		err = errors.Join(err, link.SetRateShare(step.Share))
+		r.pathMeter.shares[link.Name] = step.Share
 	}
+	r.pathMeter.startPeriod(r.scenario.Topology)
 	if err == nil && step.Reroutes {
 		err = r.bed.Network.UpdateRoutes()
 	}

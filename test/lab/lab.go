@@ -51,6 +51,7 @@ type run struct {
 	trees       map[string]history.Tree
 	recorder    *history.Recorder
 	sampler     *sampler
+	pathMeter   *pathMeter
 	service     serviceTraffic
 	result      *Result
 	control     *Result // of the run without the compared steps; may be nil
@@ -110,7 +111,7 @@ func runOnce(ctx context.Context, description *scenario.Scenario, options Option
 	options.Logger.Info("built the network", "server_count", len(bed.Servers), "duration", time.Since(start).Round(time.Millisecond))
 
 	r := &run{
-		options: options, scenario: description, bed: bed, control: control,
+		options: options, scenario: description, bed: bed, control: control, pathMeter: newPathMeter(description.Topology),
 		result:   &Result{Scenario: description, ServerCount: len(bed.Servers)},
 		selector: newSelector(bed), damaged: map[*testbed.Node]bool{}, resumes: map[*testbed.Node]resumePoint{},
 		verified: map[*testbed.Node]history.Activation{}, channelClocks: map[string]*snapshot{}, channelLinks: map[string]string{},
@@ -226,6 +227,7 @@ func (r *run) startNodes(nodes []*testbed.Node, args []string) error {
 		if command == nil {
 			continue
 		}
+		r.pathMeter.recordStart(node)
 		if err := node.Start(command, r.buildExitHandler(node)); err != nil {
 			return err
 		}

@@ -86,7 +86,7 @@ func RunMachine(ctx context.Context, description *scenario.Scenario, options Mac
 
 	m.run = &run{
 		options: options.Options, scenario: description, bed: bed, recorder: recorder, selector: newSelector(bed),
-		distributor: &rackswarm{bed: bed, binary: options.Binary},
+		distributor: &rackswarm{bed: bed, binary: options.Binary}, pathMeter: newPathMeter(description.Topology),
 		// The other machines continue after a failure, so this one keeps recording.
 		abort: func(cause error) { recorder.AddViolation("%v", cause) },
 	}

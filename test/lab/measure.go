@@ -21,6 +21,8 @@ const bytesPerMiB = 1 << 20
 var metricNames = []string{
 	// The time until the last, the median and the 99th-percentile activation, and the release size over the first.
 	"seconds", "floors", "bounds", "p50_seconds", "p99_seconds", "fill_gbit_per_second",
+	// The worst and the median of Measurement.PathBounds.
+	"path_bounds", "p50_path_bounds",
 	// The difference from, and the ratio to, a control run without the compared steps.
 	"added_seconds", "slowdown",
 	// The most copies through one link, and those of the leading server less those of the last.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +43,8 @@ type Measurement struct {
 	ReleaseBytes int64              `json:"release_bytes"`
 	Metrics      map[string]float64 `json:"metrics"`
 	Links        []LinkTraffic      `json:"links"`
+	// PathBounds is the time of each server, from its own start, over the time that the release takes on its own path.
+	PathBounds map[string]float64 `json:"path_bounds,omitempty"`
 	// BusiestMachine is set for a run on separate machines.
 	BusiestMachine string `json:"busiest_machine,omitempty"`
 }
@@ -116,6 +120,10 @@ func (m *Measurement) writeReport(report *strings.Builder) {
 			metrics["p50_seconds"], metrics["p99_seconds"], metrics["seconds"], floors)
 	} else {
 		fmt.Fprintf(report, "  time     %.2f s\n", metrics["seconds"])
+	}
+	if len(m.PathBounds) > 0 {
+		worst := slices.MaxFunc(slices.Sorted(maps.Keys(m.PathBounds)), func(a, b string) int { return cmp.Compare(m.PathBounds[a], m.PathBounds[b]) })
+		fmt.Fprintf(report, "  limit    p50 %.3f times a server's own limit, worst %.3f (%s)\n", metrics["p50_path_bounds"], m.PathBounds[worst], worst)
 	}
 	if slowdown, isCompared := metrics["slowdown"]; isCompared {
 		fmt.Fprintf(report, "  control  %+.2f s, %.3f times the run without the fault\n", metrics["added_seconds"], slowdown)

@@ -55,6 +55,7 @@ func (r *run) waitForRelease(ctx context.Context, step scenario.Step, servers []
 		return err
 	}
 	r.addActivationMetrics(measurement, servers)
+	r.addPathBounds(measurement, servers)
 	r.addMeasurement(step, servers, measurement)
 	return errors.Join(r.checkResumePoints(servers), r.verifyServers(servers))
 }

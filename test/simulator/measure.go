@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"rackswarm/test/lab/scenario"
 )
 
 // Measurement is the outcome of one wait or hold step. The fields have the
@@ -29,8 +31,9 @@ type Measurement struct {
 }
 
 func (m Measurement) String() string {
-	return fmt.Sprintf("%.2f s = %.3f floors = %.3f bounds = %.3f single-copy bounds; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site, %.3f out of the origin; %.2f cores and %.1f Mbit/s of control on a node",
-		m.Seconds, m.Floors, m.Bounds, m.SingleCopyBounds, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies, m.OriginEgressCopies,
+	return fmt.Sprintf("%.2f s = %.3f floors = %.3f bounds = %.3f single-copy bounds; %.3f path bounds; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site, %.3f out of the origin; %.2f cores and %.1f Mbit/s of control on a node",
+		m.Seconds, m.Floors, m.Bounds, m.SingleCopyBounds, max(m.Worst.PathBounds.Value, m.Worst.LatePathBounds.Value),
+		m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies, m.OriginEgressCopies,
 		m.NodeCores, m.ControlBitsPerSecond/1e6)
 }
 
@@ -44,7 +47,7 @@ func (s *simulation) resetClock() {
 		record(machine.port)
 		machine.cpuTime, machine.peakCPUTime, machine.controlByteCount = 0, 0, 0
 	}
-	s.ratePeriods = nil
+	s.rates = scenario.RateHistory{}
 	s.startRatePeriod()
 }
 

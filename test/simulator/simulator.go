@@ -73,7 +73,7 @@ type simulation struct {
 	selector        scenario.Selector[*server]
 
 	startedAt    time.Duration
-	ratePeriods  []ratePeriod // since startedAt
+	rates        scenario.RateHistory // since startedAt
 	startBytes   map[*link]int64
 	measurements []Measurement
 	violation    error

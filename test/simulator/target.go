@@ -3,9 +3,8 @@ package simulator
 import (
 	"errors"
 	"fmt"
-	"math"
-	"slices"
-	"time"
+
+	"rackswarm/test/lab/scenario"
 )
 
 // The limits of a generated target.
@@ -71,53 +70,18 @@ func (e Extremes) CheckTarget() error {
 		checkLimit("node_cores", e.NodeCores, maxNodeCores))
 }
 
-// A ratePeriod holds the lowest rate on the widest path from the origin to each server, until the next period starts.
-type ratePeriod struct {
-	startedAt     time.Duration
-	bitsPerSecond map[*server]float64
-}
-
-func findLowestRate(links ...*link) float64 {
-	bitsPerSecond := math.Inf(1)
-	for _, l := range links {
-		if l != nil {
-			bitsPerSecond = min(bitsPerSecond, l.bitsPerSecond*l.share)
-		}
-	}
-	return bitsPerSecond
-}
-
 // startRatePeriod is called whenever a step has changed the rates of links.
 func (s *simulation) startRatePeriod() {
-	origin := s.getOrigin()
-	siteRates := map[*site]float64{origin.rack.site: findLowestRate(origin.rack.uplink.out)}
-	for range s.sites {
-		for _, from := range s.sites {
-			for to, route := range from.routes {
-				siteRates[to] = max(siteRates[to], min(siteRates[from], findLowestRate(route...)))
-			}
+	s.rates.AddPeriod(s.Topology, s.now, func(name string) float64 {
+		d := s.links[name]
+		if machine := s.serversByName[name]; machine != nil {
+			d = machine.port
 		}
-	}
-	period := ratePeriod{startedAt: s.now, bitsPerSecond: map[*server]float64{}}
-	for _, machine := range s.servers {
-		rate := findLowestRate(origin.port.out, machine.port.in)
-		if machine.rack != origin.rack {
-			rate = min(rate, siteRates[machine.rack.site], findLowestRate(machine.rack.uplink.in))
+		if name == scenario.OriginName || name == s.Topology.Origin {
+			return d.out.share
 		}
-		period.bitsPerSecond[machine] = rate
-	}
-	s.ratePeriods = append(s.ratePeriods, period)
-}
-
-// computePathBounds returns how many copies the path of s could have carried from its start until completedAt.
-func (s *server) computePathBounds(completedAt time.Duration) float64 {
-	bitCount := 0.0
-	for _, period := range slices.Backward(s.ratePeriods) {
-		if startedAt := max(period.startedAt, s.firstStartedAt); startedAt < completedAt {
-			bitCount, completedAt = bitCount+period.bitsPerSecond[s]*(completedAt-startedAt).Seconds(), startedAt
-		}
-	}
-	return bitCount / 8 / float64(s.Release.Size)
+		return d.in.share
+	})
 }
 
 // measureExtremes covers the times of servers, and all links and nodes, in the sites that isIncluded accepts.
@@ -128,7 +92,7 @@ func (s *simulation) measureExtremes(servers []*server, awaited *content, isIncl
 			bounds = &e.LatePathBounds
 		}
 		if isIncluded(machine.rack.site) {
-			bounds.addSample(machine.Name, machine.computePathBounds(machine.completedAt[awaited]))
+			bounds.addSample(machine.Name, s.rates.ComputePathBounds(machine.Name, machine.firstStartedAt, machine.completedAt[awaited], int64(s.Release.Size)))
 		}
 	}
 	for _, machine := range s.servers {
@@ -152,8 +116,8 @@ func (s *simulation) measureSite(measured *site, servers []*server, awaited *con
 	result := SiteExtremes{Name: measured.name, Extremes: s.measureExtremes(servers, awaited, func(other *site) bool { return other == measured })}
 	racks := map[*rack]bool{}
 	for _, machine := range s.servers[:len(s.servers)-1] {
-		if machine.rack.site == measured && len(s.ratePeriods) > 0 {
-			racks[machine.rack], result.PathBitsPerSecond = true, max(result.PathBitsPerSecond, s.ratePeriods[0].bitsPerSecond[machine])
+		if machine.rack.site == measured {
+			racks[machine.rack], result.PathBitsPerSecond = true, max(result.PathBitsPerSecond, s.rates.GetInitialRate(machine.Name))
 		}
 	}
 	result.RackCount = len(racks)
