@@ -44,6 +44,7 @@ type publicationFlags struct {
 	Delete     []string    `help:"Leave out this file or directory of the base release. Repeatable." placeholder:"PATH" sep:"none"`
 	Copies     *int        `help:"Return only once this many machines hold the release. It never delays activation. Default: 2, or 1 with a warning while the fleet knows no second machine." placeholder:"N"`
 	DryRun     bool        `help:"Change nothing, and print what would be sent, the expected time and the nodes that lack space."`
+	Origin     string      `help:"Upload only to this origin. Default: the one that this host reaches fastest, and another if that one fails." placeholder:"NAME" single:""`
 	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the releases that the fleet holds." placeholder:"SIZE"`
 	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`
 
@@ -90,7 +91,7 @@ func (c *publicationFlags) buildRequest(source, credentialsDirectory string) (re
 	request = operator.PublishRequest{
 		Source: source, Remote: c.getRemoteOptions(), Name: string(c.Name), BaseName: string(c.Base), DeletedPaths: c.Delete,
 		PieceSize: int(c.PieceSize), SkipsRehash: c.SkipRehash, MaxUploadBitsPerSecond: int64(c.UploadRate),
-		AllowsEviction: c.AllowEviction, AllowsUnmatched: c.AllowUnmatched,
+		OriginName: c.Origin, AllowsEviction: c.AllowEviction, AllowsUnmatched: c.AllowUnmatched,
 	}
 	if request.VariantDirectories, err = c.parseVariants(); err != nil {
 		return request, err

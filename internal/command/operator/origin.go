@@ -43,12 +43,15 @@ func (o *Operator) dialOrigin(ctx context.Context, address string) (*upload.Clie
 }
 
 // originConnector connects a publication to an origin, again after each failure.
-// Every operator tries the origins in the trackers' order, so that concurrent
-// publications meet at the same one. An origin that refuses, as a full one does, is not tried again.
+// It tries the fastest first. An origin that refuses, as a full one does, is not tried again.
 type originConnector struct {
 	operator *Operator
-	origins  []trackerclient.Origin
-	client   *upload.Client // nil while disconnected
+	// requiredName is PublishRequest.OriginName, and otherNames are the origins that it excludes.
+	requiredName string
+	otherNames   []string
+	probedBytes  map[string]int64 // the result of probeOrigins, or nil
+	origins      []trackerclient.Origin
+	client       *upload.Client // nil while disconnected
 	// preferredAddress, unless it is empty, is that of the origin which the next connection tries before the others.
 	preferredAddress string
 
@@ -157,12 +160,24 @@ func (c *originConnector) refreshOrigins(ctx context.Context) error {
 	callCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
 	if head, err := c.operator.trackers.GetHead(callCtx); err == nil && len(head.Origins) > 0 {
-		c.origins = head.Origins
+		c.setOrigins(head.Origins)
 	}
 	if len(c.origins) == 0 {
 		wakeup.Sleep(ctx, originRetryDelay)
 	}
 	return context.Cause(ctx)
+}
+
+func (c *originConnector) setOrigins(origins []trackerclient.Origin) {
+	c.origins, c.otherNames = nil, nil
+	for _, origin := range origins {
+		if c.requiredName == "" || origin.Name == c.requiredName {
+			c.origins = append(c.origins, origin)
+		} else {
+			c.otherNames = append(c.otherNames, origin.Name)
+		}
+	}
+	sortOriginsBySpeed(c.origins, c.probedBytes)
 }
 
 func (c *originConnector) disconnect() {
@@ -173,6 +188,9 @@ func (c *originConnector) disconnect() {
 }
 
 func (c *originConnector) explainTimeout() error {
+	if len(c.origins) == 0 && len(c.otherNames) > 0 {
+		return fmt.Errorf("--origin %q has not registered with the trackers after %s; the origins are %q", c.requiredName, trackerclient.RetryTimeout, c.otherNames)
+	}
 	if len(c.failures) == 0 {
 		return fmt.Errorf("no origin has registered with the trackers after %s; start one with \"rackswarm origin\"", trackerclient.RetryTimeout)
 	}

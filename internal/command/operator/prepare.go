@@ -31,8 +31,12 @@ func (p *publisher) findInputs(ctx context.Context, getStart func(context.Contex
 	var start *record.Record
 	var base *record.Release
 	group, groupCtx := errgroup.WithContext(ctx)
+	sourceBytes := make(chan int64, 1)
 	group.Go(func() (err error) {
-		listing, err = listSource(groupCtx, p.request.Source, p.request.Remote, p.request.Listing)
+		defer close(sourceBytes)
+		if listing, err = listSource(groupCtx, p.request.Source, p.request.Remote, p.request.Listing); err == nil {
+			sourceBytes <- listing.GetSizeBytes()
+		}
 		return err
 	})
 	group.Go(func() (err error) {
@@ -44,7 +48,9 @@ func (p *publisher) findInputs(ctx context.Context, getStart func(context.Contex
 	// The connection is not in the group, so that its failure hides none of the trackers.
 	connectCtx, cancelConnect := context.WithCancel(ctx)
 	var connection errgroup.Group
-	connection.Go(func() error { return p.connector.connectOrigin(connectCtx) })
+	connection.Go(func() error {
+		return p.connector.connectFastestOrigin(connectCtx, p.request.MaxUploadBitsPerSecond, func() int64 { return <-sourceBytes })
+	})
 	defer cancelConnect()
 	if err := group.Wait(); err != nil {
 		cancelConnect()

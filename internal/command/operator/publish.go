@@ -42,6 +42,8 @@ type PublishRequest struct {
 	CopyCount int
 	// MaxUploadBitsPerSecond caps the upload to the origin. Zero is unlimited.
 	MaxUploadBitsPerSecond int64
+	// OriginName, if set, is the only origin that receives the upload. Otherwise that is the one which this host reaches fastest.
+	OriginName string
 }
 
 // Summary describes a publication, or the plan of one.
@@ -127,7 +129,15 @@ type publisher struct {
 }
 
 func (o *Operator) newPublisher(request PublishRequest) *publisher {
-	return &publisher{operator: o, request: request, connector: &originConnector{operator: o, failures: map[string]error{}}, stopDeltaPlan: func() {}}
+	connector := &originConnector{operator: o, requiredName: request.OriginName, failures: map[string]error{}}
+	return &publisher{operator: o, request: request, connector: connector, stopDeltaPlan: func() {}}
+}
+
+// derivePublisher returns a publisher with the request of p, which prefers the same origins.
+func (p *publisher) derivePublisher() *publisher {
+	derived := p.operator.newPublisher(p.request)
+	derived.connector.probedBytes = p.connector.probedBytes
+	return derived
 }
 
 // runPublisher is runWorkers after it has requested the snapshot.

@@ -89,7 +89,7 @@ func (p *publisher) createVariants(ctx context.Context) (err error) {
 		names = p.baseRelease.ListVariantNames()
 	}
 	for _, name := range names {
-		variant, labels := p.operator.newPublisher(p.request), record.GetVariantLabels(name)
+		variant, labels := p.derivePublisher(), record.GetVariantLabels(name)
 		variant.parent, variant.variantName, variant.reservation, variant.latest = p, name, p.reservation, p.latest
 		variant.start, variant.baseRelease = p.start.ResolveVariants(labels), p.baseRelease.ResolveVariant(labels)
 		variant.getSnapshot = func() (*fleetstatus.Snapshot, error) { return variant.omitOtherServers(p.getSnapshot()) }

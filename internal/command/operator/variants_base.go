@@ -83,7 +83,7 @@ func (p *publisher) checkStrippedSource(bases []baseFileIndex) error {
 
 // fetchBaseManifest uses another publisher, since the connection of p would be idle during the uploads of earlier variants.
 func (p *publisher) fetchBaseManifest(ctx context.Context) (*manifest.Manifest, error) {
-	reader := p.operator.newPublisher(p.request)
+	reader := p.derivePublisher()
 	defer reader.connector.disconnect()
 	reader.latest, reader.reservation, reader.baseRelease = p.latest, p.reservation, p.baseRelease
 	if err := reader.fetchInventory(ctx, []manifest.Digest{p.baseRelease.ManifestDigest}); err != nil {

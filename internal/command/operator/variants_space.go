@@ -202,7 +202,7 @@ func sumContentBytes(release *record.Release) (sizeBytes int64) {
 
 // hashVariants returns the manifest of each variant. It uses other publishers, since those of the variants read their sources during the upload.
 func (p *publisher) hashVariants(ctx context.Context) (manifests []*manifest.Manifest, _ error) {
-	reader := p.operator.newPublisher(p.request)
+	reader := p.derivePublisher()
 	reader.reservation, reader.latest, reader.start, reader.baseRelease, reader.listing, reader.getSnapshot = p.reservation, p.latest, p.start, p.baseRelease, p.listing, p.getSnapshot
 	if err := reader.createVariants(ctx); err != nil {
 		return nil, err

@@ -24,6 +24,8 @@ const (
 	DataConnectionCount = 4
 	// A source of largeSourceBytes or more gets twice as many, since one core of an origin receives only 0.5 to 1 GB/s.
 	largeSourceBytes = 1 << 30
+	// firstProbeSize fits TCP's initial window.
+	firstProbeSize = 8 << 10
 )
 
 // Client is a session with one origin. It is safe for concurrent use, but sends only one
@@ -76,6 +78,21 @@ func (c *Client) Close() {
 		}
 	}
 	c.keepalives.Wait()
+}
+
+// SendProbe sends up to sizeBytes of padding in requests of doubling size. It returns
+// how many bytes the origin has confirmed when ctx ends, a request fails, or all are sent.
+func (c *Client) SendProbe(ctx context.Context, sizeBytes int64) (confirmedBytes int64) {
+	padding := make([]byte, min(sizeBytes, maxBatchSize))
+	for confirmedBytes < sizeBytes {
+		size := min(max(confirmedBytes, firstProbeSize), sizeBytes-confirmedBytes, maxBatchSize)
+		request := &uploadpb.Request{Kind: &uploadpb.Request_Flush{Flush: &uploadpb.Flush{Padding: padding[:size]}}}
+		if _, err := c.control.callOrigin(ctx, request, nil); err != nil {
+			break
+		}
+		confirmedBytes += size
+	}
+	return confirmedBytes
 }
 
 // Inventory is what an origin has, as far as a publication has asked.

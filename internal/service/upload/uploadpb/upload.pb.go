@@ -860,7 +860,9 @@ func (x *Piece) GetIsFast() bool {
 
 // Flush is answered once every earlier piece on the connection is written.
 type Flush struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ignored. It lets a client measure the path.
+	Padding       []byte `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +895,13 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
 	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Flush) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // Finish is answered once the manifest and every piece are durable. It may be repeated.
@@ -1312,8 +1321,9 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\fencoded_size\x18\x02 \x01(\rR\vencodedSize\x12\x1f\n" +
 	"\vpayload_key\x18\x03 \x01(\fR\n" +
 	"payloadKey\x12\x17\n" +
-	"\ais_fast\x18\x04 \x01(\bR\x06isFast\"\a\n" +
-	"\x05Flush\"\b\n" +
+	"\ais_fast\x18\x04 \x01(\bR\x06isFast\"!\n" +
+	"\x05Flush\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xd5\x04\n" +
