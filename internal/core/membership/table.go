@@ -310,7 +310,7 @@ func ValidateMember(member topology.Member) error {
 	if _, _, err := net.SplitHostPort(member.Address); err != nil {
 		return fmt.Errorf("node %q: address %q: expected HOST:PORT", member.Name, member.Address)
 	}
-	return member.Labels.Validate()
+	return cmp.Or(member.Labels.Validate(), member.Measured.SiteLinks.Validate())
 }
 
 func validateFields(member topology.Member) error {
@@ -319,6 +319,7 @@ func validateFields(member topology.Member) error {
 	}
 	fields := [...]struct{ name, value string }{
 		{"node name", member.Name}, {"site", member.Site}, {"rack", member.Rack}, {"address", member.Address},
+		{"measured site", member.Measured.Location.Site}, {"measured rack", member.Measured.Location.Rack},
 	}
 	for _, field := range fields {
 		if len(field.value) > MaxFieldSize {

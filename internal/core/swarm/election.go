@@ -40,6 +40,16 @@ func (n *Node) isInGroup(member topology.Member) bool {
 	return member.Site == n.Self.Site && (len(n.groupRacks) == 0 || slices.Contains(n.groupRacks, member.Location))
 }
 
+// updateLocation adopts this node's measured location. A scheduler's state is valid only in its site.
+func (n *Node) updateLocation() {
+	if self, isListed := n.fleet.FindMember(n.Self.Name); isListed {
+		if self.Site != n.Self.Site {
+			n.followScheduler("")
+		}
+		n.Self.Location = self.Location
+	}
+}
+
 // updateGroup leaves a scheduler that a split has put into another group.
 func (n *Node) updateGroup() {
 	n.groupRacks = scheduler.ListGroupRacks(n.fleet, n.Self.Location, n.Tuning.MaxGroupRackCount)

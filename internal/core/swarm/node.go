@@ -179,13 +179,14 @@ func (n *Node) setLimits(event LimitsChanged) {
 }
 
 func (n *Node) setFleet(fleet *topology.Fleet) {
-	n.fleet = fleet
+	n.fleet = fleet.ApplyMeasurements()
+	n.updateLocation()
 	n.dropUnlistedRoutes()
 	n.updateSubscriptions()
 	n.updateGroup()
 	n.rankCandidacy()
 	if n.scheduler != nil {
-		n.scheduler.SetFleet(n.now, fleet)
+		n.scheduler.SetFleet(n.now, n.fleet)
 	}
 }
 

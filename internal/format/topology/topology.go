@@ -20,6 +20,15 @@ type Location struct {
 // IsCore reports whether the location is the core of its site.
 func (l Location) IsCore() bool { return l.Rack == "" }
 
+// GetPod returns the part of Rack before its first slash, or "" if it has none.
+// The racks of one pod share a bottleneck towards the rest of their site.
+func (l Location) GetPod() string {
+	if pod, _, hasPod := strings.Cut(l.Rack, "/"); hasPod {
+		return pod
+	}
+	return ""
+}
+
 // String returns "site/rack", or "site" for a core.
 func (l Location) String() string {
 	if l.IsCore() {
@@ -41,6 +50,8 @@ type Member struct {
 	Address  string // HOST:PORT that peers dial
 	IsOrigin bool
 	Labels   Labels
+	// Measured corrects Location for transfers only. Activation limits and plans use Location.
+	Measured Placement
 }
 
 // HasHost reports whether Address names a host, unlike "0.0.0.0:7071" and ":7071".

@@ -83,7 +83,10 @@ func IsLoopbackAddress(address string) bool {
 
 // NewMember converts member to its wire form, without a generation.
 func NewMember(member topology.Member) *Member {
-	return &Member{Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address, IsOrigin: member.IsOrigin, Labels: string(member.Labels)}
+	return &Member{
+		Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address, IsOrigin: member.IsOrigin, Labels: string(member.Labels),
+		MeasuredSite: member.Measured.Location.Site, MeasuredRack: member.Measured.Location.Rack, MeasuredSiteLinks: string(member.Measured.SiteLinks),
+	}
 }
 
 // ToTopologyMember is the inverse of NewMember.
@@ -94,6 +97,10 @@ func (x *Member) ToTopologyMember() topology.Member {
 		Address:  x.GetAddress(),
 		IsOrigin: x.GetIsOrigin(),
 		Labels:   topology.Labels(x.GetLabels()),
+		Measured: topology.Placement{
+			Location:  topology.Location{Site: x.GetMeasuredSite(), Rack: x.GetMeasuredRack()},
+			SiteLinks: topology.SiteLinkSet(x.GetMeasuredSiteLinks()),
+		},
 	}
 }
 

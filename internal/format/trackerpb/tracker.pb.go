@@ -100,9 +100,13 @@ type Member struct {
 	// KEY=VALUE pairs, sorted and joined by commas.
 	Labels string `protobuf:"bytes,34,opt,name=labels,proto3" json:"labels,omitempty"`
 	// Only in a tombstone: a membership.RemovalCause.
-	RemovalCause  uint32 `protobuf:"varint,40,opt,name=removal_cause,json=removalCause,proto3" json:"removal_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovalCause uint32 `protobuf:"varint,40,opt,name=removal_cause,json=removalCause,proto3" json:"removal_cause,omitempty"`
+	// The fields of topology.Placement; empty unless a survey has corrected the labels.
+	MeasuredSite      string `protobuf:"bytes,50,opt,name=measured_site,json=measuredSite,proto3" json:"measured_site,omitempty"`
+	MeasuredRack      string `protobuf:"bytes,51,opt,name=measured_rack,json=measuredRack,proto3" json:"measured_rack,omitempty"`
+	MeasuredSiteLinks string `protobuf:"bytes,52,opt,name=measured_site_links,json=measuredSiteLinks,proto3" json:"measured_site_links,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -231,6 +235,27 @@ func (x *Member) GetRemovalCause() uint32 {
 		return x.RemovalCause
 	}
 	return 0
+}
+
+func (x *Member) GetMeasuredSite() string {
+	if x != nil {
+		return x.MeasuredSite
+	}
+	return ""
+}
+
+func (x *Member) GetMeasuredRack() string {
+	if x != nil {
+		return x.MeasuredRack
+	}
+	return ""
+}
+
+func (x *Member) GetMeasuredSiteLinks() string {
+	if x != nil {
+		return x.MeasuredSiteLinks
+	}
+	return ""
 }
 
 type SiteLink struct {
@@ -1657,7 +1682,7 @@ var File_internal_format_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\"\xe1\x03\n" +
+	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\"\xdb\x04\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -1676,7 +1701,10 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\vshard_epoch\x18! \x01(\x04R\n" +
 	"shardEpoch\x12\x16\n" +
 	"\x06labels\x18\" \x01(\tR\x06labels\x12#\n" +
-	"\rremoval_cause\x18( \x01(\rR\fremovalCause\"&\n" +
+	"\rremoval_cause\x18( \x01(\rR\fremovalCause\x12#\n" +
+	"\rmeasured_site\x182 \x01(\tR\fmeasuredSite\x12#\n" +
+	"\rmeasured_rack\x183 \x01(\tR\fmeasuredRack\x12.\n" +
+	"\x13measured_site_links\x184 \x01(\tR\x11measuredSiteLinks\"&\n" +
 	"\bSiteLink\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\"D\n" +

@@ -25,7 +25,7 @@ func decodeMembers(response *agentpb.GossipResponse) (*topology.Fleet, error) {
 // computeMembersDigest covers what the swarm uses of fleet, in any order.
 func computeMembersDigest(fleet *topology.Fleet) (digest uint64) {
 	for _, member := range fleet.ListMembers() {
-		digest += xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %q %t", member.Name, member.Site, member.Rack, member.Address, member.IsOrigin))
+		digest += xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %q %t %q", member.Name, member.Site, member.Rack, member.Address, member.IsOrigin, member.Measured))
 	}
 	for _, link := range fleet.ListSiteLinks() {
 		digest += xxhash.Sum64(fmt.Appendf(nil, "%q %q", link.A, link.B))

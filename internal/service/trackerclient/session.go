@@ -204,6 +204,15 @@ func (s *Session) SetAddress(address string) {
 	s.NotifyStatusChanged()
 }
 
+// SetMeasured is SetAddress for Self.Measured.
+func (s *Session) SetMeasured(placement topology.Placement) {
+	s.mutex.Lock()
+	s.self.Measured = placement
+	s.publishFleet()
+	s.mutex.Unlock()
+	s.NotifyStatusChanged()
+}
+
 // resolveSelf returns this node as a connection from localAddress registers it.
 func (s *Session) resolveSelf(localAddress net.Addr) topology.Member {
 	s.mutex.Lock()
@@ -222,10 +231,10 @@ func (s *Session) storeAddress(address string) {
 	}
 }
 
-func (s *Session) getAddress() string {
+func (s *Session) getSelf() topology.Member {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.self.Address
+	return s.self
 }
 
 // mergeFleet applies the membership and topology of message, which is from the tracker at address.

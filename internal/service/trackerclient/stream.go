@@ -235,7 +235,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			if delay := checkLimiter.Reserve().Delay(); delay > 0 {
 				wake, checkTimer = nil, time.After(delay)
 			}
-			if c.session.getAddress() != self.Address {
+			if c.session.getSelf() != self {
 				return errAddressChanged
 			}
 			err = c.sendUrgentReport(limiter)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"rackswarm/internal/core/swarm/pieceset"
@@ -9,16 +10,44 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-// A Group is the racks that share one scheduler: a whole site, or a part of a large one.
+// A Group is the racks that share one scheduler: a whole site, a pod, or a part of a large site or pod.
 type Group struct {
-	Name  string // the site's, followed by "/0" or "/1" for each split
+	Name  string // the site's, then ":POD" for a pod, then "/0" or "/1" for each split
 	Racks []topology.Location
 }
 
-// ListGroups splits the racks of site by successive bits of a hash of their names, until no group has more
-// than maxRackCount. So every node computes the same groups, and a new rack changes only its own.
-func ListGroups(fleet *topology.Fleet, site string, maxRackCount int) []Group {
-	return splitGroup(Group{Name: site, Racks: fleet.ListRacks(site)}, 1<<63, maxRackCount)
+// ListGroups splits the racks of site by pod, and then by successive bits of a hash of their names, until no group
+// has more than maxRackCount. So every node computes the same groups, and a new rack changes only its own.
+func ListGroups(fleet *topology.Fleet, site string, maxRackCount int) (groups []Group) {
+	racksByPod := listPods(fleet.ListRacks(site))
+	if len(racksByPod) <= 1 {
+		return splitGroup(Group{Name: site, Racks: fleet.ListRacks(site)}, 1<<63, maxRackCount)
+	}
+	for _, pod := range slices.Sorted(maps.Keys(racksByPod)) {
+		groups = append(groups, splitGroup(Group{Name: site + ":" + pod, Racks: racksByPod[pod]}, 1<<63, maxRackCount)...)
+	}
+	return groups
+}
+
+// listPods returns racks by pod. The core, and each rack that shares its pod with no other, are under "".
+// A core beside a sole pod is omitted, since every piece enters that pod once anyway.
+func listPods(racks []topology.Location) map[string][]topology.Location {
+	rackCounts := map[string]int{}
+	for _, rack := range racks {
+		rackCounts[rack.GetPod()]++
+	}
+	racksByPod := map[string][]topology.Location{}
+	for _, rack := range racks {
+		pod := rack.GetPod()
+		if rackCounts[pod] == 1 {
+			pod = ""
+		}
+		racksByPod[pod] = append(racksByPod[pod], rack)
+	}
+	if rest := racksByPod[""]; len(racksByPod) == 2 && len(rest) == 1 && rest[0].IsCore() {
+		delete(racksByPod, "")
+	}
+	return racksByPod
 }
 
 func splitGroup(group Group, mask uint64, maxRackCount int) []Group {

@@ -113,6 +113,9 @@ func (s *Scheduler) rebuildRemoteGroups() {
 	}
 	firstHops := s.searchSites(func(string) bool { return true })
 	for _, site := range s.remoteGroups {
+		if other, isListed := s.Fleet.FindMember(site.scheduler); isListed && s.groupsByRack[other.Location] != site {
+			s.resetSession(site, "")
+		}
 		first := s.findFirstGroup(site.siteName)
 		if site.sharesLink = site != first && !s.isSibling(site); site.sharesLink {
 			site.link = first.link

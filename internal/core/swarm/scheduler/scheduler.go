@@ -115,6 +115,9 @@ func New(now time.Time, config Config) *Scheduler {
 // SetFleet replaces the membership, keeping the state of unchanged members.
 func (s *Scheduler) SetFleet(now time.Time, fleet *topology.Fleet) {
 	s.now, s.checkAt, s.Fleet = now, now, fleet
+	if self, isListed := fleet.FindMember(s.Self.Name); isListed {
+		s.Self.Location = self.Location
+	}
 	s.rebuildRacks()
 	s.rebuildRemoteGroups()
 	s.applyCaps()
