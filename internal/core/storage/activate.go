@@ -70,6 +70,10 @@ func (s *Store) activateRelease(channel string, r *Release, checkSwitch func() e
 		}
 		return s.disk.rename(oldPath, newPath)
 	}
+	// Until the rename is durable, the inode of the replaced symlink must stay allocated on the disk.
+	if replaced, err := openStatusOnly(getSymlinkPath(s.directory, channel)); err == nil {
+		defer replaced.Close()
+	}
 	err := s.replaceSymlink(channel, r.id, renameIfPermitted)
 	if checkErr == nil && durable.IsOutOfSpace(err) && s.releaseMetadataReserve() {
 		err = s.replaceSymlink(channel, r.id, renameIfPermitted)
@@ -115,7 +119,7 @@ func (s *Store) replaceSymlink(channel string, id manifest.Digest, rename func(o
 		err = s.disk.removeOrRenamePath(nextPath)
 	}
 	if err == nil {
-		err = s.disk.symlink(target, nextPath)
+		err = s.createDurableSymlink(target, nextPath, id, isNested)
 	}
 	if sparePath := s.getSpareSymlinkPath(id, isNested); durable.IsOutOfSpace(err) && !filepath.IsAbs(target) {
 		// A hard link keeps the spare for the next switch, but on tmpfs it counts as an inode.
@@ -167,13 +171,17 @@ func (d directories) listSpareSymlinks(id manifest.Digest) []string {
 	return []string{d.getSpareSymlinkPath(id, false), d.getSpareSymlinkPath(id, true)}
 }
 
-// createSpareSymlinks ignores errors, since a spare matters only on a full disk.
+// createSpareSymlinks ignores errors, since a switch without a spare creates its own symlink.
 func (s *Store) createSpareSymlinks(id manifest.Digest) {
+	hasCreated := false
 	for _, isNested := range []bool{false, true} {
 		path := s.getSpareSymlinkPath(id, isNested)
-		if _, err := statFile(path); err != nil {
-			_ = s.disk.symlink(getSymlinkTarget(id, isNested), path)
+		if _, err := statFile(path); err != nil && s.disk.symlink(getSymlinkTarget(id, isNested), path) == nil {
+			hasCreated = true
 		}
+	}
+	if hasCreated {
+		s.symlinkFlusher.startFlush(s.directory)
 	}
 }
 

@@ -260,6 +260,7 @@ func (r *Release) prepareDownload(ctx context.Context) error {
 		r.writeIndex()
 	}
 	if r.draft != nil {
+		r.store.createSpareSymlinks(r.id)
 		return r.store.saveManifest(r.layout)
 	}
 	return r.bindManifest(r.layout)

@@ -98,11 +98,16 @@ func readMountID(directory string) mountID {
 // statSuperblock returns the status of a file system's directory in sysfs. The kernel creates
 // it anew for each mount. Unlike a mount's ID, it is equal in all mount namespaces.
 func statSuperblock(fileSystemName string, device uint64) (fileStatus, error) {
-	devicePath, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	path, err := findSuperblockPath(fileSystemName, device)
 	if err != nil {
 		return fileStatus{}, err
 	}
-	return statFile(filepath.Join("/sys/fs", fileSystemName, filepath.Base(devicePath)))
+	return statFile(path)
+}
+
+func findSuperblockPath(fileSystemName string, device uint64) (string, error) {
+	devicePath, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	return filepath.Join("/sys/fs", fileSystemName, filepath.Base(devicePath)), err
 }
 
 // statBtrfsSuperblock is statSuperblock for Btrfs, whose directory has the name of its UUID.

@@ -125,6 +125,7 @@ type Store struct {
 	metadataReserveRetry reserveRetry
 	hasUnsyncedSymlinks  bool
 	incompleteMarks      incompleteMarks
+	symlinkFlusher       symlinkFlusher
 	// allocationMutex hides from the planner the moment in which a file is both preallocated and reserved.
 	allocationMutex sync.RWMutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.
@@ -201,6 +202,7 @@ func (s *Store) Close() error {
 	}
 	s.handles.evictAll()
 	s.watcher.close()
+	s.symlinkFlusher.calls.Wait()
 	s.incompleteMarks.releaseLocks()
 	return errors.Join(append(errs, s.lock.Close())...)
 }

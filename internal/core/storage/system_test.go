@@ -251,3 +251,20 @@ func TestDownloadLargerThanMemoryLeavesTheModelResident(t *testing.T) {
 	require.Equal(t, modelBytes, countResidentBytes(t, model))
 	require.LessOrEqual(t, countResidentBytes(t, mapFile(t, next.getFilePath(0))), maxCachedBytes+maxCommitBytes)
 }
+
+func TestCurrentSurvivesAPowerLossWithoutAJournal(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	imagePath, copyPath := createImage(t, "ext4", "-b", "4096", "-O", "^has_journal"), filepath.Join(t.TempDir(), "copy")
+	store := openStore(t, mountImage(t, imagePath), Options{})
+	for seed := range byte(2) {
+		expected := newFixture(content{"model.bin": generateBytes(seed, testPieceSize)})
+		installRelease(t, store, expected)
+		runCommand(t, "cp", "--sparse=always", imagePath, copyPath+expected.digest.String())
+		_ = exec.Command("e2fsck", "-y", copyPath+expected.digest.String()).Run() // Its exit code reports the repairs.
+		actual, err := os.ReadFile(filepath.Join(mountImage(t, copyPath+expected.digest.String()), "current", "model.bin"))
+		require.NoError(t, err)
+		require.Equal(t, generateBytes(seed, testPieceSize), actual)
+	}
+}
