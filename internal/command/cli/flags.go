@@ -44,7 +44,7 @@ func (f credentialsFlags) loadNodeCredentials() (*credentials.Credentials, error
 
 // dataDirectoryFlags are embedded by commands that use the data directory of a node.
 type dataDirectoryFlags struct {
-	DataDir string `help:"Data directory of the node." placeholder:"DIR" required:""`
+	DataDir string `help:"Data directory of the node." placeholder:"DIR" required:"" single:""`
 }
 
 // trackerFlags are embedded by commands that contact the trackers.

@@ -22,7 +22,7 @@ type peerFlags struct {
 	metricsFlags
 
 	Listen    string   `default:"0.0.0.0:7071" help:"Address for peers." placeholder:"HOST:PORT"`
-	Advertise string   `help:"Address given to peers. Default: the local address of the route to the tracker, with the listen port." placeholder:"HOST:PORT"`
+	Advertise string   `help:"Address given to peers. Default: the local address of the route to the tracker, with the listen port." placeholder:"HOST:PORT" single:""`
 	NodeName  string   `help:"Unique name of the node. Default: the host name." placeholder:"NAME"`
 	Site      string   `help:"Site of the node." placeholder:"NAME" required:""`
 	DSCP      int      `help:"Differentiated Services mark of every packet sent, 0 to 63; 8 (CS1) is the usual class for bulk traffic." name:"dscp" placeholder:"N"`

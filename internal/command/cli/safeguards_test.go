@@ -66,3 +66,10 @@ func TestRepeatedVerifyChannelIsRefused(t *testing.T) {
 	_, err := parseWithConfig(t, sampleConfig, "verify", "--data-dir", "data", "--channel", "llm", "--channel", "asr")
 	require.ErrorContains(t, err, "--channel is repeated")
 }
+
+func TestRepeatedDataDirectoryOrAdvertisedAddressIsRefused(t *testing.T) {
+	for flag, values := range map[string][2]string{"--data-dir": {"a", "b"}, "--advertise": {"a:7071", "b:7071"}} {
+		_, err := parseWithConfig(t, sampleConfig, "agent", flag, values[0], flag, values[1])
+		require.ErrorContains(t, err, flag+" is repeated")
+	}
+}
