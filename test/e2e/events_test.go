@@ -115,7 +115,7 @@ func TestEventsListRolloutsAndTheGapAfterTheLossOfEveryLog(t *testing.T) {
 		"deploy v2", "rollout_started v2", "step_started v2", "step_started v2", "server_failed v2 agent-2", "rollout_halted v2",
 		"rollout_rolled_back v2", "rollout_started v1", "rollout_succeeded v1",
 	}, summarizeEvents(second))
-	require.Contains(t, second[4].Detail, "out of memory")
+	require.Equal(t, `activation hook failed for release "v2": exit status 1`, second[4].Detail)
 
 	fleet.Trackers[0].Kill()
 	fleet.Trackers[0].EraseDataDirectory()

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,21 @@ func TestViewerReadsStatusHistoryAndReportAcrossTrackerRestart(t *testing.T) {
 
 	viewer.Run("rollback", "v1").RequireFailure(t, 1, "operator credentials are required")
 	viewer.Run("agent", "--site", "ams", "--rack", "r1", "--listen", ReserveAddress(t), "--data-dir", t.TempDir()).RequireFailure(t, 1, "viewer credentials can only")
+}
+
+func TestOnlyOperatorsReadTheOutputOfAFailedHook(t *testing.T) {
+	t.Parallel()
+	const token = "token-5d1c09ae"
+	fleet := StartFleet(t, 1, "--activation-hook", "echo "+token+"; exit 7")
+	fleet.Run("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait").RequireFailure(t, 1, "exit status 7")
+	directory := t.TempDir()
+	Run(t, "certificate", "issue", "on-call", "--viewer", "--credentials", fleet.OperatorCredentials, "--output-dir", directory).RequireSuccess(t)
+	viewer := *fleet
+	viewer.OperatorCredentials = filepath.Join(directory, "on-call")
+	WaitUntil(t, "the audit log has the failure", func() bool { return strings.Contains(viewer.MustRun("events").Stdout, "exit status 7") })
+
+	require.Contains(t, fleet.MustRun("status", "agent-1").Stdout, token)
+	for _, args := range [][]string{{"status"}, {"status", "agent-1"}, {"events"}, {"releases"}, {"report", "v1"}} {
+		require.NotContains(t, viewer.MustRun(append(args, "--json")...).Stdout, token, args)
+	}
 }

@@ -152,7 +152,8 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 		}
 	}
 	// Like the controller, a wait does not take the silence of most servers for a scale-in.
-	if count := len(progress.omitted); count > 0 && (r.plan != nil || count > progress.serverCount) {
+	// In a rollback it takes no silence for one, since that server may run the withdrawn release.
+	if count := len(progress.omitted); count > 0 && (r.plan != nil || release.IsRollback || count > progress.serverCount) {
 		progress.servers[fleetstatus.PhaseUnavailable] = append(progress.servers[fleetstatus.PhaseUnavailable], progress.omitted...)
 		progress.serverCount, progress.excusableCount, progress.omitted = progress.serverCount+count, progress.excusableCount+count, nil
 	}

@@ -67,6 +67,8 @@ type rolloutWait struct {
 
 	hasPrintedPending, hasPrintedBlock bool
 	printedStep                        string
+	// unconfirmedNames are the ephemeral servers that were last seen without the awaited rollback.
+	unconfirmedNames map[string]bool
 }
 
 func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitResult, error) {
@@ -110,6 +112,44 @@ func (w *rolloutWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone boo
 		return false, err
 	}
 	w.progress.Store(progress)
+	w.recordUnconfirmedServers(progress)
+	if isDone, err = w.checkProgress(progress); isDone && err == nil {
+		err = w.checkExpiredServers(progress)
+	}
+	return isDone && err == nil, err
+}
+
+func (w *rolloutWait) recordUnconfirmedServers(progress *rolloutProgress) {
+	if !progress.release.IsRollback {
+		return
+	}
+	if w.unconfirmedNames == nil {
+		w.unconfirmedNames = map[string]bool{}
+	}
+	for phase, servers := range progress.servers {
+		for _, server := range servers {
+			w.unconfirmedNames[server.Name] = server.IsEphemeral && phase != phaseDone && phase != fleetstatus.PhaseCordoned
+		}
+	}
+}
+
+// checkExpiredServers fails a finished rollback whose servers have expired during the wait, beyond w.limit.
+func (w *rolloutWait) checkExpiredServers(progress *rolloutProgress) error {
+	isListed := map[string]bool{}
+	for server := range progress.nodes {
+		isListed[server.Name] = true
+	}
+	names := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(progress.snapshot.ExpiredNames))), func(name string) bool {
+		return !w.unconfirmedNames[name] || isListed[name]
+	})
+	if len(names) == 0 || len(names)+len(progress.servers[fleetstatus.PhaseUnavailable]) <= w.limit.computeCount(progress.serverCount+len(names)) {
+		return nil
+	}
+	return fmt.Errorf("ephemeral servers have expired without confirming it, and may still run the withdrawn release: %s; if they are gone, repeat the command",
+		fleetstatus.JoinNames(names, errorNameCount))
+}
+
+func (w *rolloutWait) checkProgress(progress *rolloutProgress) (isDone bool, err error) {
 	if w.followsPlan {
 		return w.checkPlan(progress)
 	}

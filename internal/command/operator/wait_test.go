@@ -133,3 +133,31 @@ func TestWaitOmitsOnlyAMinorityOfUnreachableEphemeralServers(t *testing.T) {
 		require.Equal(t, expected, isDone, "%d servers", serverCount)
 	}
 }
+
+func TestRollbackWaitCountsUnreachableEphemeralServers(t *testing.T) {
+	rollback := new(*awaited)
+	rollback.IsRollback = true
+	channel, done := record.Channel{Active: rollback}, fixture.NewServer("a", runsAwaited)
+	silent := fixture.NewServer("b", isAbsent, func(node *fleetstatus.NodeStatus) { node.IsEphemeral = true })
+	for name, test := range map[string]struct {
+		expiredNames  []string
+		limit         UnavailableLimit
+		expectedError string
+	}{
+		"removed by an operator": {},
+		"expired":                {expiredNames: []string{"b", "earlier"}, expectedError: "may still run the withdrawn release: b;"},
+		"expired within a limit": {expiredNames: []string{"b", "earlier"}, limit: UnavailableLimit{count: 1}},
+	} {
+		wait := &rolloutWait{rollout: newAwaitedRollout(channel), limit: test.limit, printer: newProgressPrinter(io.Discard)}
+		isDone, err := wait.handleSnapshot(fixture.NewSnapshot(channel, done, silent))
+		require.NoError(t, err, name)
+		require.Equal(t, test.limit.count == 1, isDone, name)
+
+		snapshot := fixture.NewSnapshot(channel, done)
+		snapshot.ExpiredNames = test.expiredNames
+		if isDone, err = wait.handleSnapshot(snapshot); test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError, name)
+		}
+		require.Equal(t, test.expectedError == "", isDone, name)
+	}
+}

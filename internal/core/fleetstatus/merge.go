@@ -27,13 +27,14 @@ func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
 	merged := *slices.MaxFunc(current, func(a, b AgedSnapshot) int {
 		return cmp.Or(a.State.Position.Compare(b.State.Position), len(a.Changes)-len(b.Changes))
 	}).Snapshot
-	merged.Nodes, merged.Trackers, merged.RemovedNames = nil, nil, nil
+	merged.Nodes, merged.Trackers, merged.RemovedNames, merged.ExpiredNames = nil, nil, nil, nil
 	merged.Group = selectGroup(current, merged.Group)
 	selection := nodeSelection{}
 	for _, source := range current {
 		merged.Trackers = append(merged.Trackers, source.Trackers...)
 		if source.HasLeader() || !merged.HasLeader() { // A partitioned tracker misses the return of a node.
 			merged.RemovedNames = append(merged.RemovedNames, source.RemovedNames...)
+			merged.ExpiredNames = append(merged.ExpiredNames, source.ExpiredNames...)
 		}
 		if source.State.Position == merged.State.Position {
 			merged.State = merged.State.OmitPublications(source.lapsedPositions)

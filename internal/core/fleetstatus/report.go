@@ -106,6 +106,8 @@ type ChannelReport struct {
 	Reason string
 	// HookOutput is the end of the output of the running or the last hook.
 	HookOutput string
+	// OperatorReason is Reason with the output of the failed command that it names, or empty. Only operators may read either output.
+	OperatorReason string
 	// StateSince is when the activation, HookState or Health last changed, by the node's clock. It may be zero.
 	StateSince time.Time
 	// Releases are the releases of the channel that the node downloads or holds open.

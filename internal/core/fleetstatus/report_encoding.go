@@ -65,6 +65,7 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 			IsCordoned: channel.IsCordoned, MayHaveLostFault: channel.MayHaveLostFault,
 			FailureBackup: []byte(channel.FailureBackup),
 		}
+		encoded.OperatorReason = truncateReason(channel.OperatorReason, reasonSize)
 		if channel.FailedPosition != (record.Position{}) { // an empty message costs the tracker as much as a full one
 			encoded.FailedPosition, encoded.FailureRecordPosition = record.EncodePosition(channel.FailedPosition), record.EncodePosition(channel.FailureRecordPosition)
 		}

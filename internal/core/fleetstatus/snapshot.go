@@ -28,6 +28,8 @@ type Snapshot struct {
 	Controller   rollout.State
 	Nodes        []NodeStatus // ordered by location, then name
 	RemovedNames []string
+	// ExpiredNames are those of RemovedNames that were ephemeral and silent, and so may still run.
+	ExpiredNames []string
 	Links        []*trackerpb.LinkCounter // of all channels
 	Releases     []*trackerpb.ReleaseTraffic
 	Changes      []Change
@@ -116,7 +118,7 @@ func (s *Snapshot) FindTraffic(channel string, release *record.Release) *tracker
 // DecodeSnapshot converts the snapshot of one tracker. state is the verified content of its envelope.
 func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddress string) *Snapshot {
 	snapshot := &Snapshot{
-		RemovedNames: encoded.GetRemovedNames(), Links: encoded.GetLinks(), Releases: encoded.GetReleases(),
+		RemovedNames: encoded.GetRemovedNames(), ExpiredNames: encoded.GetExpiredNames(), Links: encoded.GetLinks(), Releases: encoded.GetReleases(),
 		RackBytesPerSecond: encoded.GetRackBytesPerSecond(), Uptime: time.Duration(encoded.GetUptimeMilliseconds()) * time.Millisecond,
 		Controller: rollout.DecodeState(encoded.GetController()),
 		SiteLinks:  encoded.GetTopology().ToSiteLinks(),

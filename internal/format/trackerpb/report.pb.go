@@ -325,6 +325,8 @@ type ChannelDetails struct {
 	StateSinceUnixMilliseconds int64 `protobuf:"varint,70,opt,name=state_since_unix_milliseconds,json=stateSinceUnixMilliseconds,proto3" json:"state_since_unix_milliseconds,omitempty"`
 	// The end of the output of the running or the last hook.
 	HookOutput string `protobuf:"bytes,71,opt,name=hook_output,json=hookOutput,proto3" json:"hook_output,omitempty"`
+	// reason with the output of the failed command that it names, or empty. Only operators receive this and hook_output.
+	OperatorReason string `protobuf:"bytes,72,opt,name=operator_reason,json=operatorReason,proto3" json:"operator_reason,omitempty"`
 	// The newest past rollout of unknown outcome whose activation has succeeded in this process.
 	SurvivedPosition *recordpb.Position `protobuf:"bytes,24,opt,name=survived_position,json=survivedPosition,proto3" json:"survived_position,omitempty"`
 	// The server subscribes to the channel by a pattern, and not by its name.
@@ -540,6 +542,13 @@ func (x *ChannelDetails) GetStateSinceUnixMilliseconds() int64 {
 func (x *ChannelDetails) GetHookOutput() string {
 	if x != nil {
 		return x.HookOutput
+	}
+	return ""
+}
+
+func (x *ChannelDetails) GetOperatorReason() string {
+	if x != nil {
+		return x.OperatorReason
 	}
 	return ""
 }
@@ -1018,7 +1027,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xe0\v\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\x89\f\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -1047,7 +1056,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x0efailed_release\x18E \x01(\tR\rfailedRelease\x12A\n" +
 	"\x1dstate_since_unix_milliseconds\x18F \x01(\x03R\x1astateSinceUnixMilliseconds\x12\x1f\n" +
 	"\vhook_output\x18G \x01(\tR\n" +
-	"hookOutput\x12J\n" +
+	"hookOutput\x12'\n" +
+	"\x0foperator_reason\x18H \x01(\tR\x0eoperatorReason\x12J\n" +
 	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPosition\x127\n" +
 	"\x18is_subscribed_by_pattern\x18x \x01(\bR\x15isSubscribedByPattern\x12&\n" +
 	"\x0efailure_backup\x18\x8c\x01 \x01(\fR\rfailureBackup\x12 \n" +

@@ -31,7 +31,9 @@ type Snapshot struct {
 	Envelope []byte        `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	Nodes    []*NodeStatus `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The names that an operator has removed.
-	RemovedNames []string          `protobuf:"bytes,3,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
+	RemovedNames []string `protobuf:"bytes,3,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
+	// Those of removed_names that have expired, and so may still run.
+	ExpiredNames []string          `protobuf:"bytes,14,rep,name=expired_names,json=expiredNames,proto3" json:"expired_names,omitempty"`
 	Links        []*LinkCounter    `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
 	Releases     []*ReleaseTraffic `protobuf:"bytes,5,rep,name=releases,proto3" json:"releases,omitempty"`
 	Changes      []*Change         `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -103,6 +105,13 @@ func (x *Snapshot) GetNodes() []*NodeStatus {
 func (x *Snapshot) GetRemovedNames() []string {
 	if x != nil {
 		return x.RemovedNames
+	}
+	return nil
+}
+
+func (x *Snapshot) GetExpiredNames() []string {
+	if x != nil {
+		return x.ExpiredNames
 	}
 	return nil
 }
@@ -439,11 +448,12 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\x1a'internal/format/trackerpb/tracker.proto\"\xb6\a\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\x1a'internal/format/trackerpb/tracker.proto\"\xdb\a\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +
-	"\rremoved_names\x18\x03 \x03(\tR\fremovedNames\x127\n" +
+	"\rremoved_names\x18\x03 \x03(\tR\fremovedNames\x12#\n" +
+	"\rexpired_names\x18\x0e \x03(\tR\fexpiredNames\x127\n" +
 	"\x05links\x18\x04 \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\x05links\x12@\n" +
 	"\breleases\x18\x05 \x03(\v2$.rackswarm.tracker.v1.ReleaseTrafficR\breleases\x126\n" +
 	"\achanges\x18\x06 \x03(\v2\x1c.rackswarm.tracker.v1.ChangeR\achanges\x121\n" +

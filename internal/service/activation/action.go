@@ -161,7 +161,7 @@ func (a *Activator) runHook(ctx context.Context, kind activationstate.ActionKind
 		err := a.config.Hook.drain(ctx, input)
 		a.drainEvent.Store(eventCount.Add(1))
 		if err != nil && ctx.Err() == nil {
-			logger.Error("pre-activation hook failed", "error", err)
+			logger.Error("pre-activation hook failed", "error", err, "output", a.recordFailure(err))
 		}
 		return err
 	}
@@ -178,7 +178,7 @@ func (a *Activator) runHook(ctx context.Context, kind activationstate.ActionKind
 	case ctx.Err() != nil:
 		logger.Warn("activation hook interrupted")
 	default:
-		logger.Error("activation hook failed", "error", err)
+		logger.Error("activation hook failed", "error", err, "output", a.recordFailure(err))
 	}
 	return err
 }

@@ -76,6 +76,7 @@ type Activator struct {
 	gapPosition              *record.Position // see history.GapPosition
 	watchdog                 switchWatchdog
 	hookOutput               atomic.Pointer[outputRecorder]
+	lastFailure              atomic.Pointer[commandError]
 	blockedHookID            atomic.Pointer[string] // see history.BlockedHookID
 	switchError              atomic.Pointer[error]
 	saveError                atomic.Pointer[error] // points to the result of the last write

@@ -130,7 +130,7 @@ func TestFailureOutlastsARestart(t *testing.T) {
 	server.activateRelease("v1")
 	actual := server.openActivator().GetMachine()
 	require.Equal(t, fleetstatus.HookFailed, actual.HookState)
-	require.Equal(t, `exit status 7: "model not found"`, actual.Failure.Cause)
+	require.Equal(t, "exit status 7", actual.Failure.Cause)
 }
 
 func TestHookThatACleanExitCancelsStaysPending(t *testing.T) {

@@ -46,8 +46,8 @@ func (a *Activator) prepareHealthChecks() func(context.Context, chan<- struct{})
 			case ctx.Err() != nil:
 				return
 			case err != nil:
-				if failureCause == "" {
-					a.config.Logger.Warn("health check failed", "release", input.releaseName, "error", err)
+				if output := a.recordFailure(err); failureCause == "" {
+					a.config.Logger.Warn("health check failed", "release", input.releaseName, "error", err, "output", output)
 				}
 				failureCause = err.Error()
 			case failureCause != "":

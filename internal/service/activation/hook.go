@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -91,7 +92,7 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 	defer supervisor.close()
 
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", gateScript, name, script, name, input.releaseName, input.releasePath, input.channel)
-	command.Env = append(os.Environ(), "RACKSWARM_RELEASE_NAME="+input.releaseName, "RACKSWARM_RELEASE_PATH="+input.releasePath,
+	command.Env = append(listInheritedVariables(), "RACKSWARM_RELEASE_NAME="+input.releaseName, "RACKSWARM_RELEASE_PATH="+input.releasePath,
 		"RACKSWARM_CHANNEL="+input.channel, "RACKSWARM_PREVIOUS_RELEASE_NAME="+input.previousName, "RACKSWARM_RELEASE_VARIANT="+input.variant, hookIDVariable+"="+input.id)
 	command.Stdout, command.Stderr = supervisor.hookOutput, supervisor.hookOutput
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -127,10 +128,16 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 		}
 		return nil
 	}
-	if text := strings.TrimSpace(supervisor.waitForOutput(hookKillDelay)); text != "" {
-		return fmt.Errorf("%w: %q", err, text)
-	}
-	return err
+	return &commandError{error: err, output: strings.TrimSpace(supervisor.waitForOutput(hookKillDelay))}
+}
+
+// listInheritedVariables omits the variables that systemd addresses to the agent's own process.
+// A container runtime that finds NOTIFY_SOCKET waits for its container to report readiness.
+func listInheritedVariables() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return name == "NOTIFY_SOCKET" || name == "WATCHDOG_PID" || name == "WATCHDOG_USEC"
+	})
 }
 
 // waitForExit is command.Wait, but gives up on a process that outlives the SIGKILL which follows the end

@@ -182,10 +182,20 @@ func TestHookTimesOutAlthoughItIgnoresSIGTERM(t *testing.T) {
 	require.ErrorContains(t, hook.load(t.Context(), newHookInput(t)), "timed out after 100ms")
 }
 
-func TestHookErrorHoldsOnlyTheEndOfTheOutput(t *testing.T) {
+func TestHookDoesNotInheritTheNotificationSocket(t *testing.T) {
+	t.Setenv("NOTIFY_SOCKET", "/run/notify")
+	t.Setenv("SERVICE_PORT", "8080")
+	hook := Hook{Command: `test "${NOTIFY_SOCKET-unset} $SERVICE_PORT" = "unset 8080"`, Timeout: time.Minute}
+	require.NoError(t, hook.load(t.Context(), newHookInput(t)))
+}
+
+func TestHookErrorKeepsTheEndOfTheOutputOutOfItsText(t *testing.T) {
 	err := Hook{Command: `seq 100000; exit 1`, Timeout: time.Minute}.load(t.Context(), newHookInput(t))
-	require.ErrorContains(t, err, `99999\n100000`)
-	require.Less(t, len(err.Error()), 2*maxHookOutputBytes)
+	require.EqualError(t, err, "exit status 1")
+	var activator Activator
+	require.LessOrEqual(t, len(activator.recordFailure(err)), maxHookOutputBytes)
+	require.Regexp(t, `^hook failed: exit status 1: ".*99999\\n100000"; reverted$`, activator.InsertFailureOutput("hook failed: exit status 1; reverted"))
+	require.Empty(t, activator.InsertFailureOutput("disk is full"))
 }
 
 func TestHookDoesNotInheritRaisedTimerSlack(t *testing.T) {

@@ -85,6 +85,7 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 			described.Reason = fleetstatus.SwitchFailurePrefix + err.Error()
 		}
 		described.Releases, described.HookOutput = current.replicas.DescribeChannel(needs).Releases, activator.GetHookOutput()
+		described.OperatorReason = activator.InsertFailureOutput(described.Reason)
 		described.IsSubscribedByPattern = !slices.Contains(r.subscriptions.names, needs.Name)
 		report.Channels = append(report.Channels, described)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/monitoring"
@@ -15,10 +16,12 @@ import (
 // noProbe is a probe number that no report confirms.
 const noProbe = math.MaxUint64
 
-// GetSnapshot returns the tracker's view of the fleet. It is complete only if CheckFreshness succeeds.
+// GetSnapshot returns the tracker's view of the fleet, without the output of hooks. It is complete only if CheckFreshness succeeds.
 func (t *Tracker) GetSnapshot() *fleetstatus.Snapshot {
 	newest := t.ledger.GetNewest()
-	return fleetstatus.DecodeSnapshot(t.buildSnapshot(newest, noProbe), newest.GetState(), "")
+	snapshot := t.buildSnapshot(newest, noProbe)
+	filterHookOutput(snapshot, false)
+	return fleetstatus.DecodeSnapshot(snapshot, newest.GetState(), "")
 }
 
 // ListRecords returns the excerpts for channel of the retained records that concern it or the whole fleet, oldest first.
@@ -71,6 +74,9 @@ func (t *Tracker) fillObservations(snapshot *trackerpb.Snapshot, probeNumber uin
 	for _, entry := range t.listEntries() {
 		if entry.GetIsRemoved() {
 			snapshot.RemovedNames = append(snapshot.RemovedNames, entry.GetName())
+			if membership.RemovalCause(entry.GetRemovalCause()) == membership.RemovalExpired {
+				snapshot.ExpiredNames = append(snapshot.ExpiredNames, entry.GetName())
+			}
 		} else {
 			snapshot.Nodes = append(snapshot.Nodes, t.describeName(entry, probeNumber, now)...)
 		}

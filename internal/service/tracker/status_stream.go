@@ -41,6 +41,7 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 		}
 		newest := t.ledger.GetNewest()
 		snapshot := t.buildSnapshot(newest, probeNumber)
+		filterHookOutput(snapshot, transport.GetPeer(request.Context()).IsOperator())
 		if newest == sent {
 			snapshot.Envelope = nil
 		} else if acceptsPatches {
