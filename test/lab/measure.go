@@ -23,6 +23,8 @@ var metricNames = []string{
 	"seconds", "floors", "bounds", "p50_seconds", "p99_seconds", "fill_gbit_per_second",
 	// The worst and the median of Measurement.PathBounds.
 	"path_bounds", "p50_path_bounds",
+	// The longest time for which a server lacked a release that was published since the clock started, or a later one.
+	"staleness_floors",
 	// The difference from, and the ratio to, a control run without the compared steps.
 	"added_seconds", "slowdown",
 	// The most copies through one link, and those of the leading server less those of the last.
@@ -201,6 +203,10 @@ func (r *run) addActivationMetrics(measurement *Measurement, servers []*testbed.
 	measurement.setActivationTimes(times)
 	last, metrics := slices.Max(times), measurement.Metrics
 	metrics["bounds"] = last / r.scenario.Topology.ComputeBound(measurement.ReleaseBytes).Seconds()
+	recorded := r.recorder.GetHistory()
+	for _, server := range servers {
+		metrics["staleness_floors"] = max(metrics["staleness_floors"], recorded.ComputeStaleness(server.Name, r.clock.time).Seconds()/measurement.FloorSeconds)
+	}
 	if share, hasService := metrics["service_share"]; hasService {
 		metrics["spare_floors"] = metrics["floors"] * (1 - share)
 	}

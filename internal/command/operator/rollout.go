@@ -118,7 +118,8 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 	if release == nil {
 		successor := snapshot.DescribeChannel(r.Channel).Target
 		change := cmp.Or(successor.LastChange, &fleetstatus.Change{Action: snapshot.State.Action, Operator: snapshot.State.Operator})
-		return nil, fmt.Errorf("release %q was %w by release %q (%s by %q)", r.Release.Name, ErrSuperseded, successor.ReleaseName, change.Action, change.Operator)
+		return nil, fmt.Errorf("release %q was %w by release %q (%s by %q)%s", r.Release.Name, ErrSuperseded, successor.ReleaseName, change.Action, change.Operator,
+			snapshot.DescribePins(r.Channel, &r.Release))
 	}
 	progress := &rolloutProgress{
 		snapshot: snapshot, channel: r.Channel, release: release, status: snapshot.DescribeRollout(r.Channel, release), failedName: r.failedName,

@@ -5,6 +5,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/supersession"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -30,6 +31,8 @@ type Inputs struct {
 	PossibleHolder string
 	// HasDrainAdopter is set if another channel of the server is idle, and Machine.CanAdoptDrain is true for it.
 	HasDrainAdopter bool
+	// Backlog is the last result of Machine.AdvanceBacklog.
+	Backlog supersession.Backlog
 }
 
 // Action is what the driver does next.

@@ -23,6 +23,7 @@ func (v *View) GetReport() fleetstatus.ChannelReport {
 		Fault: v.Fault.Cause, FaultRecordPosition: v.Fault.RecordPosition, IsRetryAfterRepair: v.IsRetryAfterRepair, IsCordoned: v.IsCordoned, MayHaveLostFault: v.MayHaveLostFault,
 		AssignedRelease: cmp.Or(newRelease(v.Assigned), v.Current).Name, FallbackRelease: v.Fallback.Name, FailureBackup: rollout.FailureBackup(v.FailureBackup),
 	}
+	report.IsPinned = v.IsPinned
 	report.IsActivating = v.Attempt.NeedsGrant && v.Attempt.Release.Position == report.AwaitedPosition
 	if !v.IsSymlinkLost() {
 		report.ActiveRelease, report.ActiveDigest, report.ActivePosition = v.Current.Name, v.Current.ManifestDigest, v.Current.Position

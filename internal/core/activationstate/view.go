@@ -19,6 +19,8 @@ type View struct {
 	Selected *record.Release
 	// Assigned is the release that the server activates next, or nil if it keeps Current.
 	Assigned *record.Release
+	// IsPinned is set if no later publication replaces Assigned.
+	IsPinned bool
 
 	inputs Inputs
 	// linked is the release of Channel that the symlink names instead of Current, or zero.
@@ -60,6 +62,7 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 		v.Fallback = Release{}
 	}
 	v.assignRelease(fleet, candidates)
+	v.assignPinnedRelease()
 	return v
 }
 

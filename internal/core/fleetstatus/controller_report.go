@@ -11,8 +11,12 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 	if runningName == "" && c.ActiveDigest != (manifest.Digest{}) {
 		runningName = c.ActiveDigest.String() // The server serves a release that no record of this fleet names.
 	}
+	var pinnedName string
+	if c.IsPinned {
+		pinnedName = c.AssignedRelease
+	}
 	return rollout.Report{
-		RunningName: runningName, RunningPosition: c.ActivePosition,
+		RunningName: runningName, RunningPosition: c.ActivePosition, PinnedName: pinnedName,
 		IsLoaded: c.ActiveRelease != "" && (c.HookState == HookNone || c.HookState == HookSucceeded),
 		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsRetryAfterRepair: c.IsRetryAfterRepair,
 		IsCordoned: c.IsCordoned, MayHaveLostFault: c.MayHaveLostFault,

@@ -1,6 +1,7 @@
 package fleetstatus
 
 import (
+	"cmp"
 	"slices"
 
 	"rackswarm/internal/format/manifest"
@@ -31,4 +32,10 @@ func (s *Snapshot) ListChannelHolders(channel string, digest manifest.Digest) []
 // IsHolder is the condition of ListChannelHolders, for a node that may be absent.
 func (n *NodeStatus) IsHolder(channel string, digest manifest.Digest) bool {
 	return n.ServesChannel(channel) && (n.Report.HoldsRelease(digest) || slices.Contains(n.Report.HeldDigests, digest))
+}
+
+// IsDownloading reports whether the last report of the node has an incomplete copy of the release with digest in channel.
+func (n *NodeStatus) IsDownloading(channel string, digest manifest.Digest) bool {
+	local := cmp.Or(n.Report.FindChannel(channel), &ChannelReport{}).FindRelease(digest)
+	return local != nil && (local.State == StateDownloading || local.State == StateVerifying)
 }

@@ -102,6 +102,8 @@ type ChannelReport struct {
 	FailedRelease string
 	// AssignedRelease is the release that the server is to run, and FallbackRelease the one to which a revert would go.
 	AssignedRelease, FallbackRelease string
+	// IsPinned is set if the server finishes AssignedRelease, although a later release may replace it.
+	IsPinned bool
 	// Reason says why the server does not activate, or describes its unfinished or failed hook.
 	Reason string
 	// HookOutput is the end of the output of the running or the last hook.

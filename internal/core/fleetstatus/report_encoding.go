@@ -62,7 +62,7 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 			HookOutput: truncateReason(channel.HookOutput[max(0, len(channel.HookOutput)-reasonSize):], reasonSize), StateSinceUnixMilliseconds: encodeStateSince(channel.StateSince),
 			AwaitedPosition: record.EncodeOptionalPosition(channel.AwaitedPosition), SurvivedPosition: record.EncodeOptionalPosition(channel.SurvivedPosition),
 			Fault: truncateReason(channel.Fault, minReasonSize), FaultRecordPosition: record.EncodeOptionalPosition(channel.FaultRecordPosition), IsRetryAfterRepair: channel.IsRetryAfterRepair,
-			IsCordoned: channel.IsCordoned, MayHaveLostFault: channel.MayHaveLostFault,
+			IsCordoned: channel.IsCordoned, IsPinned: channel.IsPinned, MayHaveLostFault: channel.MayHaveLostFault,
 			FailureBackup: []byte(channel.FailureBackup),
 		}
 		encoded.OperatorReason = truncateReason(channel.OperatorReason, reasonSize)
@@ -196,7 +196,7 @@ func DecodeActivation(channel *trackerpb.ChannelDetails) ChannelReport {
 		HookOutput: channel.GetHookOutput(), StateSince: decodeStateSince(channel.GetStateSinceUnixMilliseconds()),
 		AwaitedPosition: record.DecodePosition(channel.GetAwaitedPosition()), SurvivedPosition: record.DecodePosition(channel.GetSurvivedPosition()),
 		Fault: channel.GetFault(), FaultRecordPosition: record.DecodePosition(channel.GetFaultRecordPosition()), IsRetryAfterRepair: channel.GetIsRetryAfterRepair(),
-		IsCordoned: channel.GetIsCordoned(), MayHaveLostFault: channel.GetMayHaveLostFault(),
+		IsCordoned: channel.GetIsCordoned(), IsPinned: channel.GetIsPinned(), MayHaveLostFault: channel.GetMayHaveLostFault(),
 		FailureBackup: rollout.FailureBackup(channel.GetFailureBackup()),
 	}
 	if channel.MaxHookFailures == nil && (decoded.MaxReloadPercent > 0 || decoded.HookState != HookNone) {

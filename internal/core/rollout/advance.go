@@ -61,6 +61,8 @@ type pass struct {
 	fleet   record.State
 	channel record.Channel // of fleet
 	input   Input
+	// pinnedRollouts are those of replaced releases in which a server requests a grant.
+	pinnedRollouts map[*Rollout]bool
 	// lacksServers is set if a granted or observed server is not listed, and may yet be.
 	lacksServers bool
 	servers      []*Server
@@ -143,6 +145,7 @@ func (p *pass) followRecord() {
 			p.addRollout(report.FailedPosition, report.FailedName)
 		}
 	}
+	p.addPinnedRollouts()
 	p.renameRollouts()
 }
 
@@ -228,7 +231,7 @@ func (p *pass) retireRollouts() {
 				return entry.Phase == PhaseAbsent || entry.Phase == PhaseConfirmed && entry.Cause == "" && p.hasLoadedAfter(name, rollout.Position)
 			})
 		}
-		if p.isOpen(rollout) || findRelease(p.channel, rollout.Position) != nil || p.isSignedAsActive(rollout) {
+		if p.isOpen(rollout) || findRelease(p.channel, rollout.Position) != nil || p.isSignedAsActive(rollout) || p.pinnedRollouts[rollout] {
 			kept = append(kept, rollout)
 			continue
 		}

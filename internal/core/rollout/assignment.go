@@ -180,6 +180,9 @@ func (c Channel) listBlockedPositions(channel record.Channel, member topology.Me
 			positions = append(positions, release.Position)
 		}
 	}
+	if pinned := findPinnedRequest(channel, report); pinned != nil && c.isPinnedRequestBlocked(channel, pinned, member, report) {
+		positions = append(positions, pinned.Position)
+	}
 	return positions
 }
 

@@ -35,7 +35,7 @@ func (p *pass) findRequest(server *Server) *Rollout {
 		if entry := rollout.Entries[server.Name]; entry.Phase == PhaseFailed && !isRetryRequested(p.channel, server.Member, entry) && !server.Report.IsRetryAfterRepair {
 			return nil
 		}
-	} else if assigned := p.selectRelease(server); assigned == nil || assigned.Position != rollout.Position {
+	} else if assigned := p.selectRelease(server); assigned == nil || assigned.Position != rollout.Position && !p.mayFinishPinnedRelease(server, assigned) {
 		return nil
 	}
 	return rollout
@@ -49,8 +49,9 @@ func (p *pass) grantActivations() {
 		isTransfer bool
 	}
 	isFull := map[rackRollout]bool{}
+	servers := p.listServersInGrantOrder()
 	for _, isOutOfService := range []bool{true, false} {
-		for _, server := range p.servers {
+		for _, server := range servers {
 			if server.isOutOfService() != isOutOfService {
 				continue
 			}

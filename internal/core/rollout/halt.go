@@ -89,7 +89,7 @@ func (p *pass) updateHalts() {
 			continue
 		}
 		rollout.Halt, rollout.RackHalts = HaltNone, nil
-		if findRelease(p.channel, rollout.Position) == nil || p.isTrusted(rollout) {
+		if findRelease(p.channel, rollout.Position) == nil && !p.pinnedRollouts[rollout] || p.isTrusted(rollout) {
 			continue
 		}
 		failures := slices.DeleteFunc(p.listFailures(p.fleet, p.name, rollout), func(failure Failure) bool { return p.awaitsStep(rollout, failure) })

@@ -32,6 +32,8 @@ type Report struct {
 	Health   Health
 	// AwaitedPosition is that of the verified release for which the server requests or uses a grant, or zero.
 	AwaitedPosition record.Position
+	// PinnedName is that of the release which the server finishes, although a later one may replace it, or is empty.
+	PinnedName string
 	// IsActivating is set while the server uses that grant.
 	IsActivating bool
 	// IsRetryAfterRepair is set if the server requests that grant to repeat a failed hook, after a repair of bit rot.

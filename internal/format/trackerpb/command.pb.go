@@ -444,8 +444,10 @@ type HoldersRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Channel        string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	ManifestDigest []byte                 `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The answer instead names one server that is downloading the release, if any is.
+	FindsDownloader bool `protobuf:"varint,3,opt,name=finds_downloader,json=findsDownloader,proto3" json:"finds_downloader,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HoldersRequest) Reset() {
@@ -490,6 +492,13 @@ func (x *HoldersRequest) GetManifestDigest() []byte {
 		return x.ManifestDigest
 	}
 	return nil
+}
+
+func (x *HoldersRequest) GetFindsDownloader() bool {
+	if x != nil {
+		return x.FindsDownloader
+	}
+	return false
 }
 
 type Holders struct {
@@ -804,10 +813,11 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
 	"\fProbeRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"S\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"~\n" +
 	"\x0eHoldersRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"(\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12)\n" +
+	"\x10finds_downloader\x18\x03 \x01(\bR\x0ffindsDownloader\"(\n" +
 	"\aHolders\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x01 \x03(\tR\tnodeNames\"\xdd\x02\n" +

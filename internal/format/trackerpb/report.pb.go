@@ -315,6 +315,8 @@ type ChannelDetails struct {
 	// The release that the server is to run, and the one to which a revert would go.
 	AssignedRelease string `protobuf:"bytes,56,opt,name=assigned_release,json=assignedRelease,proto3" json:"assigned_release,omitempty"`
 	FallbackRelease string `protobuf:"bytes,57,opt,name=fallback_release,json=fallbackRelease,proto3" json:"fallback_release,omitempty"`
+	// The server finishes assigned_release, although a later release may replace it.
+	IsPinned bool `protobuf:"varint,160,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// The server uses the grant for awaited_position.
 	IsActivating bool `protobuf:"varint,60,opt,name=is_activating,json=isActivating,proto3" json:"is_activating,omitempty"`
 	// The server requests that grant to repeat a failed hook, since it has repaired bit rot in the active release.
@@ -509,6 +511,13 @@ func (x *ChannelDetails) GetFallbackRelease() string {
 		return x.FallbackRelease
 	}
 	return ""
+}
+
+func (x *ChannelDetails) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
 }
 
 func (x *ChannelDetails) GetIsActivating() bool {
@@ -1027,7 +1036,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\x89\f\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xa7\f\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -1050,7 +1059,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x19is_confirmed_without_plan\x18\x82\x01 \x01(\bR\x16isConfirmedWithoutPlan\x12/\n" +
 	"\x11max_hook_failures\x187 \x01(\rH\x00R\x0fmaxHookFailures\x88\x01\x01\x12)\n" +
 	"\x10assigned_release\x188 \x01(\tR\x0fassignedRelease\x12)\n" +
-	"\x10fallback_release\x189 \x01(\tR\x0ffallbackRelease\x12#\n" +
+	"\x10fallback_release\x189 \x01(\tR\x0ffallbackRelease\x12\x1c\n" +
+	"\tis_pinned\x18\xa0\x01 \x01(\bR\bisPinned\x12#\n" +
 	"\ris_activating\x18< \x01(\bR\fisActivating\x121\n" +
 	"\x15is_retry_after_repair\x18Z \x01(\bR\x12isRetryAfterRepair\x12%\n" +
 	"\x0efailed_release\x18E \x01(\tR\rfailedRelease\x12A\n" +

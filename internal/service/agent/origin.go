@@ -25,6 +25,9 @@ func newOriginRole(n *node) originRole {
 		ListHolders: func(ctx context.Context, channel string, manifestDigest manifest.Digest) ([]string, error) {
 			return trackerclient.NewClient(n.session.ListTrackerAddresses(), n.dialer).ListHolders(ctx, channel, manifestDigest)
 		},
+		HasDownloader: func(ctx context.Context, channel string, manifestDigest manifest.Digest) (bool, error) {
+			return trackerclient.NewClient(n.session.ListTrackerAddresses(), n.dialer).HasDownloader(ctx, channel, manifestDigest)
+		},
 	})
 	created.Register(n.server, n.routes)
 	n.deltas.RegisterPlanning(n.routes)

@@ -71,7 +71,7 @@ func describeNeeds(name string, view *activationstate.View, heldDigests []manife
 		blocked = view.Selected
 	}
 	needs.Pending = cmp.Or(view.Assigned, blocked)
-	needs.Releases = listDistinct(append([]*record.Release{view.Assigned, revertTarget, blocked}, view.Channel.ListReleases()...))
+	needs.Releases = listDistinct(slices.Concat([]*record.Release{view.Assigned, revertTarget}, view.ListReplacedPins(), []*record.Release{blocked}, view.Channel.ListReleases()))
 	needs.Releases = slices.DeleteFunc(needs.Releases, (*record.Release).IsUnresolved) // The labels select none of its variants.
 	// A canary that pins two later releases keeps the active one only while it fits, so that a staged fix needs no fourth.
 	if active := view.Channel.Active; active != nil && view.LastGood.Position.Compare(active.Position) > 0 && view.LastGood != view.Current && view.IsPending(view.Channel.Staged) {

@@ -84,8 +84,9 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 
 // planChannel returns a plan without usable releases.
 func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest) *channelPlan {
-	inputs := s.readInputs(state, heldDigests)
-	view := s.activator.GetMachine().Evaluate(inputs)
+	inputs, machine := s.readInputs(state, heldDigests), s.activator.GetMachine()
+	inputs.Backlog = machine.AdvanceBacklog(inputs, s.reconciler.replicas.GetDownload)
+	view := machine.Evaluate(inputs)
 	channel := &channelPlan{switcher: s, inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), linkedID: view.GetLinkedID(), currentID: view.Current.GetID()}
 	if view.HasUngrantedSwitch() {
 		channel.ungranted = view.Assigned

@@ -41,6 +41,9 @@ type switcher struct {
 // readInputs returns the inputs for state, without IsCaughtUp and VerifiedIDs.
 func (s *switcher) readInputs(state record.State, heldDigests []manifest.Digest) activationstate.Inputs {
 	inputs := activationstate.Inputs{Fleet: state, HeldDigests: heldDigests, LinkedDigest: s.node.store.GetManifestDigest(s.activator.GetMachine().GetLinkedID())}
+	if planned := s.plan.Load(); planned != nil {
+		inputs.Backlog = planned.inputs.Backlog
+	}
 	if name := s.possibleHolder.Load(); name != nil {
 		inputs.PossibleHolder = *name
 	}

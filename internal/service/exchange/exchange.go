@@ -62,6 +62,7 @@ type stateMachine interface {
 	HasPiece(id swarm.ContentID, piece int) bool
 	IsScheduler() bool
 	ListYieldingLinks() []swarm.YieldingLink
+	GetRackFraction(id swarm.ContentID) float64
 	ExplainStall(now time.Time, id swarm.ContentID) string
 }
 
@@ -205,6 +206,13 @@ func (e *Exchange) ExplainStall(id swarm.ContentID) string {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.node.ExplainStall(time.Now(), id)
+}
+
+// GetRackFraction returns the result of swarm.Node.GetRackFraction.
+func (e *Exchange) GetRackFraction(id swarm.ContentID) float64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.node.GetRackFraction(id)
 }
 
 // ListYieldingLinks returns the links on which transfers yield to other traffic, if this node is a scheduler.

@@ -105,9 +105,11 @@ func (n *scriptedNode) HasPiece(id swarm.ContentID, index int) bool {
 	return n.held[pieceKey{id, index}]
 }
 
-func (n *scriptedNode) NextDeadline() time.Time                      { return n.deadline }
-func (*scriptedNode) ListYieldingLinks() []swarm.YieldingLink        { return nil }
-func (*scriptedNode) IsScheduler() bool                              { return false }
+func (n *scriptedNode) NextDeadline() time.Time               { return n.deadline }
+func (*scriptedNode) ListYieldingLinks() []swarm.YieldingLink { return nil }
+func (*scriptedNode) IsScheduler() bool                       { return false }
+func (*scriptedNode) GetRackFraction(swarm.ContentID) float64 { return -1 }
+
 func (*scriptedNode) ExplainStall(time.Time, swarm.ContentID) string { return "" }
 
 // memoryContent verifies writes against pieces, which it also serves.

@@ -54,6 +54,8 @@ type Config struct {
 	CheckDiskHang func() error
 	// ListHolders asks the trackers for the servers whose last report has a release.
 	ListHolders func(ctx context.Context, channel string, manifestDigest manifest.Digest) (nodeNames []string, err error)
+	// HasDownloader asks the trackers whether a reachable server is downloading a release.
+	HasDownloader func(ctx context.Context, channel string, manifestDigest manifest.Digest) (bool, error)
 }
 
 // Origin is safe for concurrent use.
@@ -63,8 +65,9 @@ type Origin struct {
 	replicas *replica.Set
 	plan     atomic.Pointer[replica.Plan]
 	// deletions is notified after each deletion from the store.
-	deletions wakeup.Signal
-	shortages shortageTable
+	deletions  wakeup.Signal
+	shortages  shortageTable
+	superseded supersededTable
 	// consentKeys has the computeConsentKey of the holdings that were evicted with an operator's consent, until their refill.
 	consentKeys sync.Map
 	consentFile consentFile
@@ -123,6 +126,7 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 		maintenance.Go(func() { o.engine.Run(ctx, o.config.ScrubBytesPerSecond) })
 		maintenance.Go(func() { o.runRefills(ctx) })
 		maintenance.Go(func() { o.runLeases(ctx) })
+		maintenance.Go(func() { o.runDemandQueries(ctx) })
 		maintenance.Go(func() { o.runConsentSaves(ctx) })
 		maintenance.Go(func() { o.waitForBacklog(ctx) })
 		o.replicas.Run(ctx, o.reconcile)
@@ -145,6 +149,7 @@ func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 	channel := state.GetChannel(needs.Name)
 	// A copy counts for a publication only once it is reread, even if the origin held the content before.
 	needs.Pending, needs.RunsElsewhere = channel.Active, true
+	needs.Superseded = o.superseded.updateChannel(needs.Name, channel, time.Now())
 	for index := range channel.EarlierCanaries {
 		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(&channel.EarlierCanaries[index].Release)...)
 	}

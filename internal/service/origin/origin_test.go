@@ -36,6 +36,7 @@ func startOrigin(t *testing.T, directory string, hangError error) (o *Origin, st
 	close(caughtUp)
 	o = New(Config{
 		DataDirectory: directory, Store: store, CheckDiskHang: func() error { return hangError },
+		HasDownloader: func(context.Context, string, manifest.Digest) (bool, error) { return false, nil },
 		Config: replica.Config{
 			ListPeers: func() []topology.Member { return nil }, HasUnusableDisk: func() bool { return hangError != nil },
 			StateDirectory: store.GetStateDirectory(), Ledger: ledger, CaughtUp: caughtUp, OnChange: func() {}, Logger: logger, RetainedReleaseCount: 2,

@@ -28,6 +28,8 @@ type Channel struct {
 	RetainedIDs []manifest.Digest
 	// RetainedRanks has, for a prefix of RetainedIDs, the number of more useful releases. The variants of a release have one rank.
 	RetainedRanks []int
+	// Superseded are replaced releases that servers still download, the most useful first. They are served while they fit.
+	Superseded []*record.Release
 	// Refill is the retained release that the node downloads, or nil.
 	Refill *record.Release
 
@@ -134,6 +136,7 @@ func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
 	}
 	if d.servesRetained {
 		d.addRetainedGoals(goals)
+		d.addSupersededGoals(goals)
 	}
 	return goals
 }
@@ -210,6 +213,9 @@ func (d *decisionInputs) selectRehashTime(channel *Channel, release *record.Rele
 	}
 	if entry := d.getIndex().bySelectedPosition[getSelectedPosition(release)]; entry != nil {
 		return entry.selectedAt
+	}
+	if status := d.statuses[release.GetID()]; status.Release == *release && !status.RehashSince.IsZero() {
+		return status.RehashSince // A pinned release outlasts its entry.
 	}
 	// The list has a later selection of the release, from a history that a recovery has replaced.
 	return slices.MaxFunc(d.list, func(a, b listEntry) int { return a.selectedAt.Compare(b.selectedAt) }).selectedAt

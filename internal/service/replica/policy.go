@@ -15,7 +15,7 @@ const cacheLifetime = 24 * time.Hour
 
 // buildPolicy assigns a class to every release that the node knows.
 func (d *decisionInputs) buildPolicy() retention.Policy {
-	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listPinned(), d.listRollbacks(), d.listBases()), CacheDeadline: d.selectCacheDeadline()}
+	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listPinned(), d.listRollbacks(), d.listBases(), d.listSuperseded()), CacheDeadline: d.selectCacheDeadline()}
 	policy.Entries = slices.Grow(policy.Entries, len(d.list))
 	isOpening, lacksManifest := map[string]bool{}, map[string]bool{}
 	for _, channel := range d.channels {

@@ -59,6 +59,8 @@ type Goal struct {
 	isRetained bool
 	// offersManifest is set for such a replica of an active release, which no other is about to replace.
 	offersManifest bool
+	// offersDeltas is set with offersManifest for one of Channel.Superseded.
+	offersDeltas bool
 }
 
 // isHeldByPause reports whether a pause keeps the replica from fetching anything.

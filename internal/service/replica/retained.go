@@ -76,11 +76,20 @@ func (r *replica) serveRetained(ctx context.Context) {
 	var offeredChangeCount int64
 	described := documents{engine: r.config.Engine, exchange: r.config.Exchange}
 	defer described.close()
+	var detachLayout func()
+	defer func() {
+		if detachLayout != nil {
+			detachLayout()
+		}
+	}()
 	for r.wake.Notify(); r.wake.Wait(ctx); {
 		goal := r.getStatus().Goal
 		manifestDigest := goal.Release.ManifestDigest
 		stored := r.config.FindRetained(manifestDigest)
 		described.offerStoredManifest(goal.Release, goal.offersManifest && stored != nil)
+		if goal.offersDeltas && detachLayout == nil {
+			detachLayout = r.attachRetainedLayout(ctx, described.manifestDocument)
+		}
 		if stored == offered && (stored == nil || stored.GetChangeCount() == offeredChangeCount) {
 			continue
 		}

@@ -352,7 +352,7 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 		}
 	}
 	for id, goal := range goals {
-		if goal.isRetained {
+		if goal.isRetained && !goal.offersDeltas {
 			continue
 		}
 		mayTransfer, wasComplete := !goal.Mode.isPaused(), inputs.statuses[id].wasComplete()

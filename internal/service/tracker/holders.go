@@ -13,9 +13,12 @@ func (t *Tracker) listHolders(_ context.Context, request *trackerpb.HoldersReque
 	if size := len(request.GetManifestDigest()); size != len(manifest.Digest{}) {
 		return nil, fmt.Errorf("manifest_digest has %d bytes, expected %d", size, len(manifest.Digest{}))
 	}
-	response := &trackerpb.Holders{}
-	for _, server := range t.GetSnapshot().ListServers(request.GetChannel()) {
-		if server.IsHolder(request.GetChannel(), manifest.Digest(request.GetManifestDigest())) {
+	response, snapshot, digest := &trackerpb.Holders{}, t.GetSnapshot(), manifest.Digest(request.GetManifestDigest())
+	for _, server := range snapshot.ListServers(request.GetChannel()) {
+		if request.GetFindsDownloader() && !snapshot.IsAbsent(server) && server.IsDownloading(request.GetChannel(), digest) {
+			return &trackerpb.Holders{NodeNames: []string{server.Name}}, nil
+		}
+		if !request.GetFindsDownloader() && server.IsHolder(request.GetChannel(), digest) {
 			response.NodeNames = append(response.NodeNames, server.Name)
 		}
 	}

@@ -141,3 +141,17 @@ func (h History) ListNewestReleases() []string {
 	}
 	return releases
 }
+
+// ComputeStaleness returns the longest time from the start of a publication at or after since until server activated its release or a later one.
+func (h History) ComputeStaleness(server string, since time.Time) (staleness time.Duration) {
+	for index, publication := range h.Publications {
+		activationIndex := slices.IndexFunc(h.Activations[server], func(activation Activation) bool {
+			return activation.Time.After(publication.Start) &&
+				slices.ContainsFunc(h.Publications[index:], func(later Publication) bool { return later.Release == activation.Release })
+		})
+		if activationIndex >= 0 && !publication.Start.Before(since) {
+			staleness = max(staleness, h.Activations[server][activationIndex].Time.Sub(publication.Start))
+		}
+	}
+	return staleness
+}

@@ -37,6 +37,11 @@ type Holding struct {
 // IsIncomplete reports whether the holder is downloading, and lacks a piece.
 func (h *Holding) IsIncomplete() bool { return h.IsDownloading && !h.Pieces.All() }
 
+// GetFraction returns the share of the pieces that the holder has.
+func (h *Holding) GetFraction() float64 {
+	return float64(h.Pieces.Count()) / float64(max(h.Pieces.Len(), 1))
+}
+
 // An Inventory is what one peer has announced. The zero value is empty.
 type Inventory struct {
 	holdings   map[uint64]*Holding
@@ -45,6 +50,9 @@ type Inventory struct {
 
 // HasSnapshot reports whether a snapshot has arrived.
 func (i *Inventory) HasSnapshot() bool { return i.holdings != nil }
+
+// GetHolding returns nil unless the peer shares content.
+func (i *Inventory) GetHolding(content uint64) *Holding { return i.holdings[content] }
 
 // FindHolding returns nil unless the peer shares content with pieceCount pieces.
 func (i *Inventory) FindHolding(content uint64, pieceCount uint) *Holding {

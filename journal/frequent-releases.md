@@ -1,0 +1,51 @@
+# Frequent releases
+
+## Problem
+
+Each commit replaced a server's target, and the server dropped its download. A model's review found that a rack activated nothing for 75 s (9.4 floors) while
+12 releases arrived 0.75 floors apart, although its uplink carried 9.3 copies. A rack at half rate starved while every command succeeded.
+
+*Staleness* is the time from a publication until a server runs that release or a later one. The target is 2.4 of the server's own transfer times.
+
+## Options
+
+These were reasoned through, and only the last was built.
+
+| Rule | Worst staleness | Why not |
+|---|---|---|
+| Never abandon | 2 transfers | An urgent fix waits for the release that it fixes. |
+| Abandon once after each activation | 3 | The release that waited for a whole transfer is overtaken just before its end. |
+| Abandon unless half is done | Unbounded | Intervals below half a transfer still starve. |
+| Pin whenever the record says that the predecessor was unfinished | 2 | One straggler anywhere would stop every urgent fix from overtaking. |
+| **Abandon only a release that the server began while it was up to date** | 2 | |
+
+A property test checks the bound for random intervals.
+
+- **One release per rack.** Servers finish some milliseconds apart, so a commit between them would split the rack, and halve both rates. A server joins the release that is furthest along on its neighbors.
+  During a download it changes only to an earlier release: a slow port that followed the furthest download would starve again.
+- **Origins.** "Keep what peers have read lately" needs no protocol, but a slow rack of another site reads from its own site until that deletes the release.
+  Leases from every server cost a connection each. So the origin asks the trackers once a second whether a server still downloads it.
+  An open replica cannot be evicted, and would make `publish` fail on a small disk, so the release is served closed, as cache, with its delta coders.
+- **Grants.** Two more ways to starve: a newer grant cancelled the running hook, and slots went to the servers in a fixed order.
+- **Plans.** A replaced plan has neither steps nor a rollback any more, so its release is never finished. A stream of `deploy` commands can still starve; that is the price of safety.
+
+## Results
+
+Measured once each, with 25 MB, 50 Mbit uplinks (a floor of 4 s, a transfer of 4.3 s), two racks of three, and a load average of about 30 on 32 cores.
+
+| Stream | Before | Staleness in floors | In own transfers |
+|---|---|---|---|
+| 12 releases, 0.75 floors apart | Nothing until the end | 2.17 | 2.0 |
+| 50 releases, 0.1 floors apart; `--retain-releases 1` everywhere | | 2.22 | 2.1 |
+| 10 releases, 1.5 floors apart; a rack at a quarter of the rate; `--retain-releases 1` | | 8.67 in that rack | 2.0 |
+| 25 light fine-tunes, 0.2 floors apart | Nothing until the end | 0.55 | 23 of 25 were activated, as deltas |
+| 30 releases, 0.3 floors apart; racks of four, one hook of 0.5 s at a time | | 2.25 to 2.65 | Two transfers and the rack's hooks |
+| The same without hooks; an empty server joins after 7 s | | 2.67 in its rack for one round, then 2.19 | 2.5 |
+| `operations/release-stream`: 3 sites, one rack at half rate | | 2.41 in the others | |
+
+Each uplink carried 1.04 to 1.07 copies for each activation, besides the one overtaken download.
+
+## Costs
+
+A second urgent fix waits for the first, and for its hook. A server that starts during a stream knows only the newest release, since the record does not say whether a replaced one had a plan.
+Its rack therefore carries two releases until its next activation.
