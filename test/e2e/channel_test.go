@@ -62,7 +62,7 @@ func TestChannelsHaveTheirOwnOrderStagingAndHooks(t *testing.T) {
 
 func TestChannelsRetainSeparatelyAndSharePieces(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 1, "--channel", "default", "--channel", "asr")
+	fleet := StartFleet(t, 1, "--channel", "default", "--channel", "asr", "--retain-releases", "2")
 	agent, model := fleet.Agents[0], GenerateBytes(9, largeSize)
 	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
 	shared := WriteFiles(t, map[string][]byte{"encoder.bin": model})

@@ -51,7 +51,7 @@ func TestStagedCheckpointsDisplaceNoActivatedReleaseOnTheOrigin(t *testing.T) {
 	for seed := byte(1); seed <= 6; seed++ {
 		fleet.MustRun("publish", WriteRelease(t, seed, smallSize), "--name", fmt.Sprint("v", seed), fmt.Sprint("--stage=", seed > 3))
 	}
-	waitForHeldReleases(t, fleet, "v2", "v3", "v5", "v6")
+	waitForHeldReleases(t, fleet, "v2", "v3", "v6")
 }
 
 // startCordonedServer returns a fleet whose only server runs v1 from source, while the record names only v2.

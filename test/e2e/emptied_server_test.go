@@ -26,11 +26,12 @@ func TestEmptiedCanaryWithoutHooksKeepsItsReleaseDuringItsPlan(t *testing.T) {
 
 func TestEmptiedCanaryNamesTheNodeThatMayHoldItsRelease(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 3)
+	fleet := StartFleet(t, 3, "--retain-releases", "2")
 	publishEverywhere(t, fleet, "v1", 1)
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--stage", "--wait")
 	fleet.MustRun("activate", "v2", "--server", "agent-1", "--server", "agent-2", "--wait")
 	fleet.MustRun("publish", WriteRelease(t, 3, smallSize), "--name", "v3", "--stage", "--wait")
+	waitForStoredCount(t, fleet.Agents[2], 2)
 	fleet.Agents[1].Stop()
 	for _, node := range []*Node{fleet.Origins[0], fleet.Agents[0]} {
 		node.Stop()

@@ -49,7 +49,7 @@ func TestBaseComesFromTheOriginThatHoldsIt(t *testing.T) {
 	fleet.RequireActive(WriteFiles(t, map[string][]byte{"model.bin": model, "config": []byte("new")}))
 }
 
-func TestRollbackNeedsAHolderThatServesTheChannel(t *testing.T) {
+func TestServerThatLeftTheChannelKeepsTheLastCopyForTheOrigin(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1)
 	first, holder := WriteRelease(t, 1, smallSize), fleet.Agents[0]
@@ -67,9 +67,8 @@ func TestRollbackNeedsAHolderThatServesTheChannel(t *testing.T) {
 	fleet.Origins[0].Start()
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
 
-	fleet.Run("rollback", "v1").RequireFailure(t, 1, "no node is known to hold it")
-	fleet.MustRun("publish", first, "--name", "v1", "--stage")
-	fleet.MustRun("activate", "v1", "--wait")
+	waitForHolders(t, fleet, 1, "v1")
+	fleet.MustRun("rollback", "v1", "--wait")
 	remaining.RequireActive(first)
 }
 
@@ -125,24 +124,6 @@ func restartWithoutRecordsOfV1(t *testing.T, nodes ...*Node) {
 	for _, node := range slices.Backward(nodes) {
 		node.Start()
 	}
-}
-
-func TestRetainedReleaseIsFoundAfterItsRecordsAreGone(t *testing.T) {
-	t.Parallel()
-	fleet := NewFleet(t)
-	fleet.StartTracker()
-	fleet.StartOrigin("ams", "--retain-releases", "12")
-	fleet.WaitUntilRegistered()
-	first := WriteRelease(t, 1, smallSize)
-	fleet.MustRun("publish", first, "--name", "v1")
-	for index := range max(record.MaxRecentCount, record.MaxPastRolloutCount+1) {
-		fleet.MustRun("publish", WriteRelease(t, byte(10+index), 100), "--name", fmt.Sprint("later-", index))
-	}
-	restartWithoutRecordsOfV1(t, fleet.Origins[0], fleet.Trackers[0])
-	fleet.StartAgent("ams", "r1")
-	fleet.WaitUntilRegistered()
-	fleet.MustRun("rollback", "v1", "--wait")
-	fleet.RequireActive(first)
 }
 
 func TestUploadOutlastsAnOutageWithinItsTimeout(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // startFleetWithSoleHolder returns a fleet that runs v3. Only its origin, which is on the returned volume, holds v1 with model.
 func startFleetWithSoleHolder(t *testing.T, model []byte) (*Fleet, volume) {
 	t.Helper()
-	fleet := StartFleet(t, 1)
+	fleet := StartFleet(t, 1, "--retain-releases", "2")
 	disk := restartOnVolume(t, fleet.Origins[0], "ext4")
 	fleet.WaitUntilRegistered()
 	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
@@ -143,7 +143,7 @@ func TestUploadEvictsNothingThatOnlyAReadOnlyServerKeeps(t *testing.T) {
 	fleet.WaitUntilRegistered()
 	disk.abortJournal()
 	waitForLossOfFirstRelease(t, fleet, 2)
-	fleet.Run("publish", WriteRelease(t, 3, largeSize), "--name", "v3", "--stage").RequireFailure(t, 1, "disk is full", "default/v1")
+	fleet.Run("publish", WriteRelease(t, 3, largeSize), "--name", "v3", "--stage").RequireFailure(t, 1, "disk is full", "releases delete v1")
 }
 
 func TestRepeatedRollbacksSucceedOnAFullBtrfs(t *testing.T) {

@@ -38,8 +38,10 @@ func TestUploadThatNeedsTheSpaceOfALastCopyIsRefused(t *testing.T) {
 	fleet, source := startFleetWithFullOrigin(t, largeSize/2), WriteRelease(t, 4, largeSize)
 	require.Contains(t, fleet.MustRun("publish", source, "--name", "v4", "--dry-run", "--json").Stdout, "origin-1")
 	require.NotContains(t, fleet.MustRun("publish", source, "--name", "v4", "--dry-run", "--json", "--allow-eviction").Stdout, "origin-1")
-	fleet.Run("publish", source, "--name", "v4").RequireFailure(t, 1, "disk is full", "default/v1", "--allow-eviction", "--retain-releases")
+	fleet.Run("publish", source, "--name", "v4").RequireFailure(t, 1, "disk is full", "`rackswarm releases delete v1`", "--allow-eviction")
 	waitForHeldReleases(t, fleet, "v1", "v2", "v3")
+	fleet.MustRun("releases", "delete", "v1")
+	fleet.MustRun("publish", source, "--name", "v4")
 }
 
 func TestUploadEvictsNothingThatAServerKeepsWithoutConsent(t *testing.T) {
@@ -49,28 +51,8 @@ func TestUploadEvictsNothingThatAServerKeepsWithoutConsent(t *testing.T) {
 	restartOnSmallDisk(t, origin, 3*largeSize+largeSize/4)
 	publishSequence(t, fleet, 1, 3, largeSize, "--wait")
 	source := WriteRelease(t, 4, largeSize)
-	fleet.Run("publish", source, "--name", "v4").RequireFailure(t, 1, "disk is full", "default/v2", "--allow-eviction")
+	fleet.Run("publish", source, "--name", "v4").RequireFailure(t, 1, "disk is full", "releases delete v1", "--allow-eviction")
 	require.NotContains(t, origin.ReadStderr(), "release deleted")
-}
-
-func TestOriginRefillsWhatAFailedUploadHasEvicted(t *testing.T) {
-	t.Parallel()
-	fleet := StartFleet(t, 1, "--retain-releases", "3")
-	origin := fleet.Origins[0]
-	restartOnSmallDisk(t, origin, 3*largeSize+largeSize/4)
-	publishSequence(t, fleet, 1, 3, largeSize, "--wait")
-	publish := fleet.StartCommand("publish", WriteRelease(t, 4, largeSize), "--name", "v4", "--upload-rate", "1Mbit", "--allow-eviction")
-	origin.WaitForStderr("release deleted")
-	// The lease of the killed publication delays the refill until a fix has displaced v1 on the server.
-	publish.Kill()
-	publishSequence(t, fleet, 5, 5, 1000, "--wait")
-
-	WaitUntil(t, "the origin has four releases", func() bool { return measurePacks(t, origin) >= 3*largeSize })
-	for _, seed := range []byte{1, 2} {
-		waitForHolders(t, fleet, 1, fmt.Sprint("v", seed))
-		fleet.MustRun("rollback", fmt.Sprint("v", seed), "--wait")
-		fleet.RequireActive(WriteRelease(t, seed, largeSize))
-	}
 }
 
 func TestOriginsThatAreReplacedInTurnKeepEveryRollbackRelease(t *testing.T) {
@@ -200,7 +182,7 @@ func TestRollbackCombinesTheFilesOfSeveralServers(t *testing.T) {
 
 func TestRollbackIsRefusedWhileItsOnlyHolderIsUnreachable(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 1)
+	fleet := StartFleet(t, 1, "--retain-releases", "2")
 	publishSequence(t, fleet, 1, 3, smallSize, "--wait")
 	waitForStoredCount(t, fleet.Agents[0], 2) // The server holds v1 until its next reconciliation, which --wait does not cover.
 	fleet.Origins[0].Kill()
@@ -333,5 +315,5 @@ func TestUploadEvictsNoReleaseThatIsDamagedOnTheServers(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, GenerateBytes(9, largeSize), 0o600))
 	fleet.Agents[0].Start()
 	fleet.WaitUntilRegistered()
-	fleet.Run("publish", WriteRelease(t, 3, largeSize), "--name", "v3").RequireFailure(t, 1, "disk is full", "default/v1")
+	fleet.Run("publish", WriteRelease(t, 3, largeSize), "--name", "v3").RequireFailure(t, 1, "disk is full", "releases delete v1")
 }

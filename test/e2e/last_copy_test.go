@@ -2,16 +2,12 @@ package e2e
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 // startFleetWithFullServers returns a fleet whose first three servers are stopped, hold v1 and v2, and have no room for
@@ -42,7 +38,7 @@ func waitForServerCounts(t *testing.T, fleet *Fleet, activeCount, blockedCount i
 		for _, server := range fleet.GetStatus().Servers {
 			if server.ActiveRelease == "v3" {
 				actualActiveCount++
-			} else if strings.Contains(server.Reason, "disk is full") && strings.Contains(server.Reason, `no other node confirms a copy of rollback release "v1"`) {
+			} else if strings.Contains(server.Reason, "disk is full") && strings.Contains(server.Reason, `no origin confirms a copy of rollback release "v1"`) {
 				actualBlockedCount++
 			}
 		}
@@ -57,88 +53,63 @@ func startNodes(nodes []*Node) {
 	}
 }
 
-func TestOneServerKeepsTheLastCopyWhileTheOriginIsDown(t *testing.T) {
+func TestFullServersKeepARetainedReleaseUntilAnOriginHasIt(t *testing.T) {
 	t.Parallel()
-	fleet, fullAgents := startFleetWithFullServers(t, "--retain-releases", "3")
-	origin := fleet.Origins[0]
-	origin.Stop()
-	origin.EraseDataDirectory()
-	startNodes(fullAgents)
-	waitForServerCounts(t, fleet, 3, 1)
-	origin.Start()
-	waitForServerCounts(t, fleet, 4, 0)
-	waitForHolders(t, fleet, 1, "v1")
-}
-
-func TestOneServerKeepsTheLastCopyWhileTheDiskOfTheOriginHasFailed(t *testing.T) {
-	t.Parallel()
-	fleet, fullAgents := startFleetWithFullServers(t)
-	origin := fleet.Origins[0]
-	fleet.MustRun("pause")
-	disk := restartOnVolume(t, origin, "ext4") // It is empty.
-	origin.WaitForStderr("servers keep rollback releases until their refill")
-	startNodes(fullAgents)
-	fleet.WaitUntilRegistered()
-	disk.abortJournal()
-	fleet.MustRun("resume")
-	waitForServerCounts(t, fleet, 3, 1)
-
-	// A lower --retain-releases is the operator's consent.
-	for _, server := range fleet.GetStatus().Servers {
-		if index := slices.IndexFunc(fullAgents, func(agent *Node) bool { return agent.Name == server.Name }); server.ActiveRelease != "v3" {
-			fullAgents[index].Stop()
-			fullAgents[index].Args = append(fullAgents[index].Args, "--retain-releases", "1")
-			fullAgents[index].Start()
-		}
-	}
-	waitForServerCounts(t, fleet, 4, 0)
-}
-
-func TestFullServersNeedNoOriginToEvictWhatTheirSwitchExpires(t *testing.T) {
-	t.Parallel()
-	fleet, fullAgents := startFleetWithFullServers(t)
-	fleet.Origins[0].Stop()
-	startNodes(fullAgents)
-	waitForServerCounts(t, fleet, 4, 0)
-}
-
-func TestFullServersEvictWhatTheOriginHoldsOrHasExpired(t *testing.T) {
-	t.Parallel()
-	for _, retainedCount := range []string{"2", "3"} {
-		t.Run(retainedCount, func(t *testing.T) {
+	for name, args := range map[string][]string{"default": nil, "limited": {"--retain-releases", "2"}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			fleet, fullAgents := startFleetWithFullServers(t, "--retain-releases", "3")
+			fleet, fullAgents := startFleetWithFullServers(t, args...)
 			origin := fleet.Origins[0]
 			origin.Stop()
-			origin.Args = append(origin.Args, "--retain-releases", retainedCount)
-			origin.Start()
+			origin.EraseDataDirectory()
 			startNodes(fullAgents)
+			waitForServerCounts(t, fleet, 1, 3)
+			origin.Start()
 			waitForServerCounts(t, fleet, 4, 0)
+			fleet.MustRun("rollback", "v1", "--wait")
 		})
 	}
 }
 
-func TestOriginsThatEvictAtTheSameTimeDeleteTheOldestRelease(t *testing.T) {
+func TestFullServersRelyOnNoOriginWithAFailedDisk(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 0)
-	var smallOrigins []*Node
-	for range 2 {
-		origin := fleet.StartOrigin("ams")
-		fleet.WaitUntilRegistered()
-		restartOnSmallDisk(t, origin, 3*largeSize+largeSize/2)
-		smallOrigins = append(smallOrigins, origin)
-	}
+	fleet := StartFleet(t, 1)
+	disk, fullAgent := restartOnVolume(t, fleet.Origins[0], "ext4"), fleet.Agents[0]
+	restartOnSmallDisk(t, fullAgent, 2*largeSize+largeSize/2)
 	fleet.WaitUntilRegistered()
-	waitForHolders(t, fleet, 3, publishSequence(t, fleet, 1, 3, largeSize)...)
-	for _, origin := range smallOrigins {
-		origin.SendSignal(syscall.SIGSTOP)
-	}
-	waitForLossOfFirstRelease(t, fleet, 2)
-	publishSequence(t, fleet, 4, 4, largeSize, "--copies", "1")
-	for _, origin := range smallOrigins {
-		origin.SendSignal(syscall.SIGCONT)
-	}
-	waitForHolders(t, fleet, 3, "v2", "v3", "v4")
+	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
+	fullAgent.Stop()
+	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1")
+	fleet.StartAgent("ams", "r1")
+	waitForServerCounts(t, fleet, 1, 0)
+	disk.abortJournal()
+	WaitUntil(t, "the origin reports its failed disk", func() bool { return strings.Contains(fleet.Run("status", "--json").Stdout, "read-only") })
+	fullAgent.Start()
+	waitForServerCounts(t, fleet, 1, 1)
+	fleet.MustRun("releases", "delete", "v1")
+	waitForServerCounts(t, fleet, 2, 0)
+}
+
+func TestServerWithRoomForThreeReleasesNeedsNoOriginForTheNext(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	agent := fleet.Agents[0]
+	restartOnSmallDisk(t, agent, 3*largeSize+largeSize/2)
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 3, largeSize, "--wait")
+	waitForStoredCount(t, agent, 2)
+	agent.Stop()
+	publishSequence(t, fleet, 4, 4, largeSize, "--copies", "2")
+	fleet.Origins[0].Stop()
+	agent.Start()
+	fleet.WaitUntilServers("runs v4", func(server ServerStatus) bool { return server.ActiveRelease == "v4" })
+}
+
+func TestFullServersEvictWhatTheOriginHolds(t *testing.T) {
+	t.Parallel()
+	fleet, fullAgents := startFleetWithFullServers(t, "--retain-releases", "3")
+	startNodes(fullAgents)
+	waitForServerCounts(t, fleet, 4, 0)
 }
 
 func TestServersDoNotEvictTheLastIntactCopiesBesideARottedOneOnTheOrigin(t *testing.T) {
@@ -161,65 +132,25 @@ func TestServersDoNotEvictTheLastIntactCopiesBesideARottedOneOnTheOrigin(t *test
 	fleet.MustRun("rollback", "v1", "--wait")
 }
 
-func TestFullServersEvictWhatTheirSwitchExpiresBesideAnOriginWithAFailedDisk(t *testing.T) {
+func TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1)
-	disk, fullAgent := restartOnVolume(t, fleet.Origins[0], "ext4"), fleet.Agents[0]
-	restartOnSmallDisk(t, fullAgent, 2*largeSize+largeSize/2)
-	fleet.WaitUntilRegistered()
+	origin, agent := fleet.Origins[0], fleet.Agents[0]
+	restartOnSmallDisk(t, agent, 2*largeSize+largeSize/2)
 	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
-	fullAgent.Stop()
+	// The pause, and then a running publication, delay the refill until the server needs the space.
+	fleet.MustRun("pause")
+	origin.Stop()
+	origin.EraseDataDirectory()
+	origin.Start()
+	fleet.WaitUntilRegistered()
+	blocker := fleet.StartCommand("publish", WriteRelease(t, 9, 4*largeSize), "--name", "slow", "--channel", "other", "--upload-rate", "100kbit")
+	origin.WaitForStderr("action=upload")
+	fleet.MustRun("resume")
 	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1")
-	fleet.StartAgent("ams", "r1")
-	waitForServerCounts(t, fleet, 1, 0)
-	waitForHolders(t, fleet, 1, "v1")
-	disk.abortJournal()
-	WaitUntil(t, "the origin reports its failed disk", func() bool { return strings.Contains(fleet.Run("status", "--json").Stdout, "read-only") })
-	fullAgent.Start()
-	waitForServerCounts(t, fleet, 2, 0)
-}
-
-// evictWithConsent returns a fleet whose origin has evicted v1 for v3 just before stopOrigin, and whose stopped server needs the space of v1.
-func evictWithConsent(t *testing.T, stopOrigin func(*Node)) *Fleet {
-	t.Helper()
-	fleet := StartFleet(t, 1, "--retain-releases", "3")
-	origin, fullAgent := fleet.Origins[0], fleet.Agents[0]
-	for _, node := range []*Node{origin, fullAgent} {
-		restartOnSmallDisk(t, node, 2*largeSize+largeSize/2)
-	}
-	fleet.WaitUntilRegistered()
-	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
-	fullAgent.Stop()
-	publishSequence(t, fleet, 3, 3, largeSize, "--copies", "1", "--allow-eviction")
-	stopOrigin(origin)
-	return fleet
-}
-
-func TestConsentToAnEvictionOutlastsARestartOfTheOrigin(t *testing.T) {
-	t.Parallel()
-	fleet := evictWithConsent(t, (*Node).Stop)
-	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
-	waitForServerCounts(t, fleet, 1, 0)
-}
-
-func TestConsentToAnEvictionOutlastsACrashBeforeItIsSaved(t *testing.T) {
-	t.Parallel()
-	fleet := evictWithConsent(t, (*Node).Kill)
-	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
-	waitForServerCounts(t, fleet, 1, 0)
-}
-
-func TestConsentToAnEvictionOutlastsTheDiskOfTheOrigin(t *testing.T) {
-	t.Parallel()
-	fleet := evictWithConsent(t, (*Node).Stop)
-	require.NoError(t, os.Remove(filepath.Join(fleet.Origins[0].DataDirectory, "state", "eviction-consents")))
-	startNodes(slices.Concat(fleet.Origins, fleet.Agents))
-	var isBlocked bool
-	WaitUntil(t, "the server runs v3, or keeps the last copy of v1", func() bool {
-		return slices.ContainsFunc(fleet.GetStatus().Servers, func(server ServerStatus) bool {
-			isBlocked = strings.Contains(server.Reason, `no other node confirms a copy of rollback release "v1"`)
-			return isBlocked || server.ActiveRelease == "v3"
-		})
-	})
-	knownissue.ExpectFailure(t, "a server waits for the space of a release that the operator has given up", isBlocked)
+	fleet.WaitUntilServers("runs v3", func(server ServerStatus) bool { return server.ActiveRelease == "v3" })
+	require.True(t, blocker.IsRunning())
+	require.Contains(t, agent.ReadStderr(), "release deleted")
+	waitForHolders(t, fleet, 1, "v1") // The server had the only copy, so the refill has preceded its eviction.
+	blocker.SendSignal(syscall.SIGINT)
 }

@@ -83,7 +83,7 @@ func TestRetryWaitsForTheHookOfAFormerCanary(t *testing.T) {
 
 func TestFailedRevertsDoNotDiscreditTheActiveRelease(t *testing.T) {
 	t.Parallel()
-	fleet := startHookedFleet(t, 3, "--revert-on-hook-failure")
+	fleet := startHookedFleet(t, 3, "--revert-on-hook-failure", "--retain-releases", "2")
 	fleet.publishRelease("v1", "--wait")
 	fleet.publishRelease("v2", "--wait")
 	fleet.publishRelease("v3", "--stage", "--wait")

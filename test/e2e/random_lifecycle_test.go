@@ -233,7 +233,7 @@ func (m *lifecycleModel) interruptPublication(channel *modelChannel) stepLimits 
 	result := publish.Wait()
 	if require.NotZero(m.t, result.ExitCode); strings.Contains(result.Stderr, "disk is full") {
 		// The only valid refusal is that of a release which fits only instead of a rollback release.
-		require.Contains(m.t, result.Stderr, "no consent to evict the rollback releases")
+		require.Contains(m.t, result.Stderr, "releases delete")
 		require.Less(m.t, availableBytes, int64(shardedReleaseSize+metadataSpaceBytes))
 	}
 	if signal == syscall.SIGKILL {

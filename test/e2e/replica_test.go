@@ -93,7 +93,7 @@ func TestRetentionOnServerAndOrigin(t *testing.T) {
 	t.Parallel()
 	fleet := NewFleet(t)
 	fleet.StartTracker()
-	origin, agent := fleet.StartOrigin("ams", "--retain-releases", "3"), fleet.StartAgent("ams", "r1")
+	origin, agent := fleet.StartOrigin("ams", "--retain-releases", "3"), fleet.StartAgent("ams", "r1", "--retain-releases", "2")
 	sources := map[string]string{}
 	for seed := range byte(4) {
 		name := fmt.Sprintf("v%d", seed+1)

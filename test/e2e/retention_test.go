@@ -28,7 +28,7 @@ func waitForStoredCount(t *testing.T, agent *Node, expectedCount int) {
 
 func TestCollectionKeepsTheLastReleaseWhoseHookSucceeded(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 1, "--activation-hook", `[ "$1" = good ]`)
+	fleet := StartFleet(t, 1, "--activation-hook", `[ "$1" = good ]`, "--retain-releases", "2")
 	agent := fleet.Agents[0]
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "good", "--wait")
 	goodPath := resolveCurrent(t, agent)
@@ -123,7 +123,7 @@ func TestRollbackNeedsNoFreeSpace(t *testing.T) {
 // startFleetWithTwoReleases returns a fleet whose one server holds v1 and v2, on a disk of sizeBytes.
 func startFleetWithTwoReleases(t *testing.T, sizeBytes int) (fleet *Fleet, firstPath string) {
 	t.Helper()
-	fleet = StartFleet(t, 1)
+	fleet = StartFleet(t, 1, "--retain-releases", "2")
 	restartOnSmallDisk(t, fleet.Agents[0], sizeBytes)
 	fleet.MustRun("publish", WriteRelease(t, 1, retainedSize), "--name", "v1", "--wait")
 	firstPath = resolveCurrent(t, fleet.Agents[0])

@@ -115,7 +115,7 @@ func TestAgentExitsWhenItsDataDirectoryIsGone(t *testing.T) {
 
 func TestReleasesDirectoryMayLinkToALargerDisk(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 1)
+	fleet := StartFleet(t, 1, "--retain-releases", "2")
 	agent := fleet.Agents[0]
 	agent.Stop()
 	mountAt(t, agent.DataDirectory, "-t", "tmpfs", "-o", fmt.Sprint("size=", largeSize/2), "tmpfs")

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestUploadOfAVariantEvictsNoOtherVariantOfItsBase(t *testing.T) {
@@ -38,25 +37,7 @@ func TestVariantsThatCanNeverFitEvictNoRelease(t *testing.T) {
 	fleet.MustRun("rollback", "v1")
 }
 
-func TestVariantsEvictIfTheirDistinctNewPiecesFit(t *testing.T) {
-	t.Parallel()
-	const releaseSize = 6 << 20
-	fleet := StartFleet(t, 0)
-	restartOnSmallDisk(t, fleet.Origins[0], 26<<20)
-	fleet.WaitUntilRegistered()
-	publishSequence(t, fleet, 1, 3, releaseSize)
-	held, repeated := GenerateBytes(7, releaseSize), GenerateBytes(8, 2*releaseSize)
-	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"a/held.bin": held, "b/config.txt": []byte("b")}), "--name", "v4", "--variant", "gpu=a:a", "--variant", "gpu=b:b")
-	// The files have 40 MiB, of which 16 MiB are distinct and new.
-	source := WriteFiles(t, map[string][]byte{
-		"a/held.bin": held, "a/model.bin": repeated, "a/adapter.bin": GenerateBytes(9, 2<<20),
-		"b/held.bin": held, "b/model.bin": repeated, "b/adapter.bin": GenerateBytes(10, 2<<20),
-	})
-	fleet.MustRun("publish", source, "--name", "v5", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction")
-	require.Equal(t, "v5", fleet.GetStatus().TargetRelease)
-}
-
-func TestVariantsOnABaseEvictIfTheirDistinctNewPiecesFit(t *testing.T) {
+func TestVariantsThatMightNotFitNeedAnExplicitDeletion(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 0)
 	restartOnSmallDisk(t, fleet.Origins[0], 26<<20)
@@ -64,7 +45,12 @@ func TestVariantsOnABaseEvictIfTheirDistinctNewPiecesFit(t *testing.T) {
 	publishSequence(t, fleet, 1, 4, 6<<20)
 	adapter := GenerateBytes(8, 12<<20)
 	source := WriteFiles(t, map[string][]byte{"a/adapter.bin": adapter, "b/adapter.bin": adapter})
-	fleet.MustRun("publish", source, "--name", "v5", "--base", "v4", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction")
+	args := []string{"publish", source, "--name", "v5", "--base", "v4", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction"}
+	fleet.Run(args...).RequireFailure(t, 1, "releases delete v1", "later variants might not fit")
+	require.Len(t, listRetainedNames(t, fleet), 4)
+	fleet.MustRun("releases", "delete", "v1")
+	fleet.MustRun("releases", "delete", "v2")
+	fleet.MustRun(args...)
 	require.Equal(t, "v5", fleet.GetStatus().TargetRelease)
 }
 
@@ -113,21 +99,6 @@ func requireRefusalBesideLaterBases(t *testing.T, firstVariantSize, smallRelease
 	}
 	publishVariants(5, firstVariantSize, 14<<20-firstVariantSize, "--base", "v1", "--allow-eviction").RequireFailure(t, 1, "disk is full")
 	fleet.MustRun("rollback", "v2")
-}
-
-func TestSecondOriginCountsItsCopyOfAnEarlierVariantOnce(t *testing.T) {
-	t.Parallel()
-	const variantSize = 12 << 20
-	fleet := NewFleet(t)
-	fleet.StartTracker()
-	small, large := fleet.StartOrigin("ams", "--retain-releases", "1"), fleet.StartOrigin("ams")
-	fleet.WaitUntilRegistered()
-	restartOnSmallDisk(t, small, 20<<20)
-	restartOnSmallDisk(t, large, 36<<20)
-	fleet.WaitUntilRegistered()
-	publishSequence(t, fleet, 1, 5, 4<<20, "--copies", "2")
-	source := WriteFiles(t, map[string][]byte{"a/model.bin": GenerateBytes(8, variantSize), "b/model.bin": GenerateBytes(9, variantSize)})
-	fleet.MustRun("publish", source, "--name", "v6", "--variant", "gpu=a:a", "--variant", "gpu=b:b", "--allow-eviction", "--copies", "1", "--upload-rate", "100Mbit")
 }
 
 func TestVariantsEvictOnceAKilledPublicationHasLapsed(t *testing.T) {
@@ -183,21 +154,9 @@ func publishOnEvictableBase(t *testing.T, engineSize int) (*Fleet, Result) {
 	return fleet, publishVariants(4, 10<<20, engineSize, "--base", "v2", "--allow-eviction")
 }
 
-func TestLastVariantEvictsTheRestOfItsBase(t *testing.T) {
-	t.Parallel()
-	fleet, result := publishOnEvictableBase(t, 15<<20)
-	if result.ExitCode == 0 {
-		waitForHolders(t, fleet, 1, "v3", "v4")
-	} else {
-		result.RequireFailure(t, 1, "--allow-eviction has no effect")
-		fleet.MustRun("rollback", "v1")
-	}
-	knownissue.ExpectFailure(t, "variants that fit only without their base are refused", result.ExitCode != 0)
-}
-
 func TestVariantsThatDoNotFitEvenWithoutTheirBaseEvictNoRelease(t *testing.T) {
 	t.Parallel()
 	fleet, result := publishOnEvictableBase(t, 22<<20)
-	result.RequireFailure(t, 1, "--allow-eviction has no effect")
+	result.RequireFailure(t, 1, "nothing is deleted")
 	fleet.MustRun("rollback", "v1")
 }

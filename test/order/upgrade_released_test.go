@@ -1,6 +1,7 @@
 package order
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/test/e2e"
 )
 
@@ -85,6 +87,31 @@ func TestStoppedFleetOfAReleasedVersionOpensWhole(t *testing.T) {
 			f.publish(0, "v3", "--wait").RequireSuccess(t)
 		})
 	}
+}
+
+func TestOriginOfAReleasedVersionKeepsEveryRollbackRelease(t *testing.T) {
+	t.Parallel()
+	const releaseCount = record.MaxRecentCount + record.MaxPastRolloutCount // The newest record does not name the first ones.
+	runForReleasedFleets(t, releasedCommits[1:], layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 1}, func(t *testing.T, f *fleet) {
+		t.Helper()
+		origin := f.origins[0]
+		origin.Stop()
+		origin.args = append(origin.args, "--retain-releases", fmt.Sprint(releaseCount+1))
+		startNodes(origin)
+		for index := 2; index <= releaseCount; index++ {
+			f.publish(0, fmt.Sprint("v", index), "--wait").RequireSuccess(t)
+		}
+		f.upgradeNodes(f.listNodes()...)
+		f.waitUntilRegistered()
+		f.runCommand(0, "rollback", "v2", "--wait").RequireSuccess(t)
+		f.publish(0, "last", "--wait").RequireSuccess(t)
+		var history struct {
+			RetainedReleases []string `json:"retained_releases"`
+		}
+		require.NoError(t, json.Unmarshal([]byte(f.runCommand(0, "releases", "--json").RequireSuccess(t).Stdout), &history))
+		require.Len(t, history.RetainedReleases, releaseCount+1)
+		f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+	})
 }
 
 func TestHaltOfAReleasedVersionOutlastsTheUpgrade(t *testing.T) {

@@ -27,7 +27,7 @@ type agentCommand struct {
 	Rack             string    `help:"Rack of the server. Rack names are scoped to their site." placeholder:"NAME" required:""`
 	Channel          []string  `default:"default" help:"Channel to subscribe to, or a pattern such as 'adapter-*', which also selects later channels; repeatable. Default: default." placeholder:"NAME"`
 	Label            labelList `help:"Label of the server, such as gpu=h100, for selectors and variants; repeatable." placeholder:"KEY=VALUE"`
-	RetainReleases   int       `default:"2" help:"Number of activated releases to keep in each channel, the active one included. The last one whose hook succeeded is always kept."`
+	RetainReleases   *int      `help:"Number of activated releases to keep in each channel, the active one included. The last one whose hook succeeded is always kept. Default: the previous one, and the others that the origins retain while they leave room for a new one." placeholder:"N"`
 	ActivationHook   string    `help:"Shell command to run after each switch, with RACKSWARM_RELEASE_NAME, RACKSWARM_RELEASE_PATH, RACKSWARM_PREVIOUS_RELEASE_NAME and RACKSWARM_CHANNEL in its environment." placeholder:"COMMAND"`
 	ChannelHook      []string  `help:"Replaces --activation-hook for one channel or pattern; repeatable. An empty COMMAND means no hook and no drain." placeholder:"CHANNEL=COMMAND" sep:"none"`
 	HookTimeout      duration  `default:"10m" help:"Time after which a hook is killed and counts as failed. That of the activation hook includes the first successful health check."`
@@ -65,7 +65,7 @@ func (c *agentCommand) Validate() error {
 	if _, _, err := c.buildChannelHooks(); err != nil {
 		return err
 	}
-	if err := checkRange("--retain-releases", c.RetainReleases, 1, record.MaxHistoryCount); err != nil {
+	if err := checkRetainedCount(c.RetainReleases); err != nil {
 		return err
 	}
 	if err := checkRange("--max-reload-percent", c.MaxReloadPercent, 1, 100); err != nil {
@@ -128,7 +128,7 @@ func (c *agentCommand) Run(ctx context.Context, environment *environment) error 
 		ChannelHooks:         hooks,
 		HookCommands:         commands,
 		ExpireAfter:          c.getExpireAfter(),
-		RetainedReleaseCount: c.RetainReleases,
+		RetainedReleaseCount: *cmp.Or(c.RetainReleases, new(0)),
 		MaxReloadPercent:     c.MaxReloadPercent,
 		MaxHookFailures:      c.MaxHookFailures,
 		SharingThreshold:     retention.SharingThreshold(c.SharingThreshold),

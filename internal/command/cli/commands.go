@@ -37,7 +37,7 @@ type rootCommand struct {
 
 	// Commands that inspect the fleet.
 	Status   statusCommand   `cmd:"" group:"Inspection:" readonly:"" help:"Show the progress of the fleet by site and rack, and the stragglers."`
-	Releases releasesCommand `cmd:"" group:"Inspection:" readonly:"" help:"Show who published, activated or rolled back what, and when."`
+	Releases releasesCommand `cmd:"" group:"Inspection:" help:"Show the history of a channel, or delete a retained release."`
 	Events   eventsCommand   `cmd:"" group:"Inspection:" readonly:"" help:"Show or follow the audit log of commands and rollouts."`
 	Report   reportCommand   `cmd:"" group:"Inspection:" readonly:"" help:"Show how the rollout of a release went, and what limited it."`
 	Verify   verifyCommand   `cmd:"" group:"Inspection:" readonly:"" help:"Rehash the active release of a data directory, offline."`

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"rackswarm/internal/format/record"
@@ -13,12 +14,15 @@ type originCommand struct {
 	peerFlags
 
 	Rack           string `help:"Rack of the origin. Without it, the origin is attached to the core of its site." placeholder:"NAME"`
-	RetainReleases int    `default:"8" help:"Number of newest releases to keep for rollbacks."`
+	RetainReleases *int   `help:"Number of releases to retain in each channel, the active one included. A publication signs the highest number of all origins. Default: the channel keeps its number, which is initially 7." placeholder:"N"`
 }
 
 // Validate is called by kong after it has applied the flags.
-func (c *originCommand) Validate() error {
-	return checkRange("--retain-releases", c.RetainReleases, 1, record.MaxHistoryCount)
+func (c *originCommand) Validate() error { return checkRetainedCount(c.RetainReleases) }
+
+// checkRetainedCount accepts nil.
+func checkRetainedCount(count *int) error {
+	return checkRange("--retain-releases", *cmp.Or(count, new(1)), 1, record.MaxRetainedCount)
 }
 
 // originHeapBudgetBytes leaves room for the program's code and the runtime's overshoot in an origin's 512 MiB.
@@ -28,6 +32,6 @@ func (c *originCommand) Run(ctx context.Context, environment *environment) error
 	go memorylimit.Run(ctx, originHeapBudgetBytes)
 	return c.runNode(ctx, environment, agent.Config{
 		Self:                 topology.Member{Location: topology.Location{Rack: c.Rack}, IsOrigin: true},
-		RetainedReleaseCount: c.RetainReleases,
+		RetainedReleaseCount: *cmp.Or(c.RetainReleases, new(0)),
 	})
 }

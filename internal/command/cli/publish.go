@@ -48,7 +48,7 @@ type publicationFlags struct {
 	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the releases that the fleet holds." placeholder:"SIZE"`
 	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`
 
-	AllowEviction bool `help:"Let a full origin delete its oldest rollback releases, last copies included, even if this publication then fails. With publisher credentials, only those of their channel."`
+	AllowEviction bool `help:"If no origin has room, delete the oldest rollback releases as releases delete does, even if this publication then fails. With publisher credentials, only those of their channel."`
 
 	sourceFlags
 	variantFlags

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -15,13 +16,39 @@ import (
 const snapshotRetryDelay = 200 * time.Millisecond
 
 type releasesCommand struct {
+	List   releasesListCommand   `cmd:"" default:"withargs" help:"Show who published, activated or rolled back what, and when. This is the default." readonly:""`
+	Delete releasesDeleteCommand `cmd:"" help:"End the retention of a release, so that the origins delete it."`
+}
+
+type releasesDeleteCommand struct {
+	Name releaseName `arg:"" help:"Name of the release."`
+
+	operatorFlags
+	channelFlags
+}
+
+func (c *releasesDeleteCommand) Run(ctx context.Context, environment *environment) error {
+	operatorClient, err := c.newChannelOperator(environment, c.Channel)
+	if err != nil {
+		return err
+	}
+	defer operatorClient.Close()
+	isChanged, err := operatorClient.DeleteRelease(ctx, string(c.Name))
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Release %s is no longer retained.\n", fleetstatus.EscapeText(string(c.Name)))
+	return environment.printResult(text, map[string]any{"release": c.Name, "channel": c.Channel, "is_changed": isChanged})
+}
+
+type releasesListCommand struct {
 	operatorFlags
 	channelFlags
 
 	Name releaseName `arg:"" help:"Also show the rollback target of this release, and whether it has been replaced." optional:""`
 }
 
-func (c *releasesCommand) Run(ctx context.Context, environment *environment) error {
+func (c *releasesListCommand) Run(ctx context.Context, environment *environment) error {
 	client, err := c.newViewerClient(environment)
 	if err != nil {
 		return err

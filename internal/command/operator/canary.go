@@ -52,7 +52,11 @@ func (o *Operator) changeRollout(ctx context.Context, edit func(*channelEdit) er
 		if err := o.checkPromotion(ctx, previous, channel.Channel, &canaries); err != nil {
 			return err
 		}
-		return o.recordReplacement(ctx, previous, channel, &replacement)
+		if err := o.recordReplacement(ctx, previous, channel, &replacement); err != nil {
+			return err
+		}
+		channel.trimRetained()
+		return nil
 	})
 }
 

@@ -312,9 +312,10 @@ func selectHigher(a, b *record.Release) *record.Release {
 	return a
 }
 
-// addRecent binds the name of release and puts it first in Recent.
+// addRecent binds the name of release, and puts it first in Recent and Retained.
 func (c *channelEdit) addRecent(release record.Release) {
 	c.next.Names = c.next.Names.BindTree(c.next.ActionChannel, release, c.treeDigest)
+	c.AddRetained(release)
 	others := slices.DeleteFunc(c.Recent, func(other record.Release) bool { return other.Name == release.Name })
 	c.Recent = slices.Insert(others, 0, release)
 	c.trimRecent()
@@ -341,7 +342,7 @@ func findRecent(channel record.Channel, name string) *record.Release {
 // findManifest returns a recent release of any channel whose manifest has digest, or nil.
 func findManifest(state record.State, digest manifest.Digest) *record.Release {
 	for _, name := range state.ListChannelNames() {
-		for _, release := range state.GetChannel(name).Recent {
+		for _, release := range slices.Concat(state.GetChannel(name).Recent, state.GetChannel(name).Retained) {
 			for _, content := range record.ListContents(&release) {
 				if content.ManifestDigest == digest {
 					return content

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -243,17 +242,17 @@ func sharesFiles(server *fleetstatus.NodeStatus, release *record.Release, reused
 	return server.Report.CanClone || release.SkipsRehash && server.Report.SharingThreshold.IsEnabled() || server.Report.SharingThreshold.AllowsSharing(reusedBytes)
 }
 
-// omitEvictable returns the originManifests that the upload cannot evict: those of listPinnedReleases, and any without its consent.
+// omitEvictable returns the originManifests that stay on the origin: the pinned ones, and the retained ones that the command cannot delete.
 func (p *publisher) omitEvictable(originManifests []*manifest.Manifest) []*manifest.Manifest {
-	consent := retention.EvictionConsent{IsGranted: p.request.AllowsEviction, Channel: p.operator.credentials.GetIdentity().Channel}
-	isKept := map[manifest.Digest]bool{}
+	isKept, scope := map[manifest.Digest]bool{}, p.operator.credentials.GetIdentity().Channel
 	for name, channel := range p.start.Channels {
-		for _, release := range channel.Recent {
-			for _, content := range record.ListContents(&release) {
-				isKept[content.ManifestDigest] = isKept[content.ManifestDigest] || !consent.CoversChannel(name)
+		kept := channel.ListPinned()
+		if isInScope := scope == "" || scope == name; !p.request.AllowsEviction || !isInScope {
+			for _, release := range channel.ListRetained() {
+				kept = append(kept, &release)
 			}
 		}
-		for _, content := range record.ListContents(listPinnedReleases(channel)...) {
+		for _, content := range record.ListContents(kept...) {
 			isKept[content.ManifestDigest] = true
 		}
 	}

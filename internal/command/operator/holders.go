@@ -17,8 +17,6 @@ const (
 	holderTimeout = time.Second
 	// holderConfirmationTimeout is how long it waits for a node whose last report has the release.
 	holderConfirmationTimeout = fleetstatus.AbsenceTimeout
-	// maxLeasedCheckCount is the number of checks after which a rollback relies on its lease against later releases.
-	maxLeasedCheckCount = 2
 )
 
 // holderWait waits until a node that has applied the record at position confirms that it holds release.
@@ -118,30 +116,11 @@ func listRetentionPositions(state *record.State) map[string]record.Position {
 }
 
 // checkHeld returns an error unless a holder of release confirms that it keeps it under the records
-// at positions. They confirm again after they have been asked for lease.
-// Nodes that together retain every piece count as a holder.
-func (o *Operator) checkHeld(ctx context.Context, release *record.Release, positions map[string]record.Position, lease *holderLease) error {
+// at positions. Nodes that together retain every piece count as a holder.
+func (o *Operator) checkHeld(ctx context.Context, release *record.Release, positions map[string]record.Position) error {
 	wait := &holderWait{channel: o.channel, release: release, position: positions[o.channel], positions: positions}
-	err := wait.run(ctx, o.trackers)
-	if err == nil && wait.isConfirmed {
-		holders := slices.DeleteFunc(wait.snapshot.ListChannelHolders(o.channel, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool {
-			return !node.IsReachable || node.IsOrigin && !wait.hasAppliedRecords(node)
-		})
-		lease.setHolders(holders)
-		lease.requestLease(ctx, release.ManifestDigest)
-		err = wait.run(ctx, o.trackers)
-	}
-	if err != nil || wait.isConfirmed {
+	if err := wait.run(ctx, o.trackers); err != nil || wait.isConfirmed || wait.findPartialHolders(ctx, o.dialer) != nil {
 		return err
-	}
-	if holders := wait.findPartialHolders(ctx, o.dialer); holders != nil {
-		lease.holders = holders
-		for _, node := range holders {
-			lease.addAddresses(node.Address)
-		}
-		if lease.requestLease(ctx, release.ManifestDigest); wait.findPartialHolders(ctx, o.dialer) != nil {
-			return nil
-		}
 	}
 	return wait.explainMissingHolder()
 }
@@ -162,8 +141,8 @@ func (w *holderWait) explainMissingHolder() error {
 		"`rackswarm releases` lists those that are held, and publish --stage distributes this one again", w.release.Name, w.channel)
 }
 
-// confirmHeld follows the commit of a rollback to release, which pins it. Until a holder learned
-// of that, it could still delete the release: for space, or because it switched to a later one. Its reread may find damage.
+// confirmHeld follows the commit of a rollback to release, which pins it. A holder may have failed
+// meanwhile, or have deleted a release that the record did not list. Its reread may find damage.
 func (o *Operator) confirmHeld(ctx context.Context, release *record.Release) error {
 	wait := &holderWait{channel: o.channel, release: release, position: release.Position}
 	err := wait.run(ctx, o.trackers)
@@ -181,7 +160,7 @@ func (o *Operator) confirmHeld(ctx context.Context, release *record.Release) err
 		o.progress.warnf("no holder has finished rereading release %q", release.Name)
 	case wait.isConfirmed || err == nil && getRetentionPosition(wait.snapshot.State.GetChannel(o.channel)).Compare(release.Position) > 0:
 	case err != nil || wait.hasPossibleHolder():
-		o.progress.warnf("no node has confirmed since the rollback that it holds release %q", release.Name)
+		return fmt.Errorf("the rollback to release %q is committed, but no node has confirmed since that it holds it: %w", release.Name, ErrOutcomeUnknown)
 	case wait.findPartialHolders(ctx, o.dialer) == nil:
 		return fmt.Errorf("the rollback to release %q is committed, but its last holder was lost or has found damage, so the servers keep what they run; "+
 			"roll back to another release, or publish this one again: %w", release.Name, ErrOutcomeUnknown)

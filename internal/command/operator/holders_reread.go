@@ -78,16 +78,16 @@ func (r *rollbackRereads) deferChange(channel *channelEdit, startTime time.Time)
 	return errDeferred
 }
 
-// verifyRollbackCopies makes one holder of each of rereads.pending, which belong to the release called name, reread and pin it.
+// verifyRollbackCopies makes one holder of each of rereads.pending, which belong to the release called name, reread it.
 // It fails unless a holder confirms an intact copy of each for which isStillNeeded then holds.
-func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, rereads *rollbackRereads, leases holderLeases, isStillNeeded func(*record.Release) bool) error {
+func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, rereads *rollbackRereads, isStillNeeded func(*record.Release) bool) error {
 	defer o.progress.showStatus(func() string {
 		return fmt.Sprintf("Waiting for a holder to reread release %q (--skip-rehash omits this)", name)
 	})()
 	snapshot := o.fetchCurrentSnapshot(ctx, func(*fleetstatus.Snapshot) bool { return true }) // If it is nil, findIntactCopy waits for one.
 	for _, content := range rereads.pending {
 		wait := &holderWait{channel: o.channel, release: content, position: rereads.position, snapshot: snapshot}
-		if err := o.findIntactCopy(ctx, wait, leases.getLease(o.dialer, content.Variant)); err == nil {
+		if err := o.findIntactCopy(ctx, wait); err == nil {
 			rereads.isVerified[content.ManifestDigest] = true
 		} else if isStillNeeded(content) {
 			return addVariantName(content.Variant, err)
@@ -139,19 +139,18 @@ func isSelectedByPublication(initial, current record.Channel, release *record.Re
 	})
 }
 
-// findIntactCopy asks the reachable holders to reread, origins first, until one is intact. It adds those that it asks to lease.
-func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *holderLease) error {
+// findIntactCopy asks the reachable holders to reread, origins first, until one is intact.
+func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait) error {
 	if wait.snapshot == nil || !slices.ContainsFunc(wait.snapshot.ListChannelHolders(o.channel, wait.release.ManifestDigest), wait.hasCurrentReport) {
 		if err := wait.run(ctx, o.trackers); err != nil {
 			return err
 		}
 	}
-	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
+	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, UsesProbes: true}
 	search := &copySearch{
 		wait: wait, getMerged: o.trackers.GetSufficientSnapshot,
 		findPartialHolders: func() []*fleetstatus.NodeStatus { return wait.findPartialHolders(ctx, o.dialer) },
 		reread: func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
-			lease.addAddresses(holder.Address)
 			forwarderAddresses := listForwarderAddresses(wait.snapshot)
 			ctx, cancel := context.WithTimeout(ctx, computeRollbackRereadTimeout(wait.release.SizeBytes, len(forwarderAddresses)))
 			defer cancel()

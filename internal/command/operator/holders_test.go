@@ -22,37 +22,6 @@ func (s singleSnapshot) WatchSnapshots(_ context.Context, _ trackerclient.WatchO
 	return err
 }
 
-func TestRollbackChecksAgainOnlyForAChannelOfItsHolders(t *testing.T) {
-	lease, changed := &holderLease{}, record.Position{Sequence: 1}
-	require.True(t, lease.isOutdated(nil, nil))
-	lease.holders = append(lease.holders, new(fleetstatustest.NewServer("a")))
-	require.False(t, lease.isOutdated(nil, map[string]record.Position{"other": changed}))
-	require.True(t, lease.isOutdated(nil, map[string]record.Position{record.DefaultChannel: changed}))
-}
-
-// With an unresponsive holder, each checkHeld takes holderTimeout, during which the next publication causes another conflict.
-func TestRollbackIsNotStarvedByAnotherChannelOfItsHolders(t *testing.T) {
-	const conflictCount = 100
-	for _, channel := range []string{"other", record.DefaultChannel} {
-		for _, isOrigin := range []bool{false, true} {
-			holder := fleetstatustest.NewServer("a")
-			holder.IsOrigin, holder.Report.Channels = isOrigin, []fleetstatus.ChannelReport{{Name: record.DefaultChannel}, {Name: "other"}}
-			var checkedPositions map[string]record.Position
-			lease, checkCount := &holderLease{}, 0
-			for index := range uint64(conflictCount) {
-				if positions := (map[string]record.Position{channel: {Sequence: 1 + index}}); lease.isOutdated(checkedPositions, positions) {
-					checkedPositions, checkCount = positions, checkCount+1
-					lease.setHolders([]*fleetstatus.NodeStatus{&holder})
-					require.Equal(t, []string{holder.Address}, lease.addresses)
-					lease.addresses = nil // The test dials no node.
-					lease.requestLease(t.Context(), fleetstatustest.NewRelease("v1", 1).ManifestDigest)
-				}
-			}
-			require.Equal(t, maxLeasedCheckCount, checkCount, "channel %q, isOrigin %t", channel, isOrigin)
-		}
-	}
-}
-
 func TestRollbackNeedsAHolderThatHasAppliedTheNewestRelease(t *testing.T) {
 	target, channel := fleetstatustest.NewRelease("v1", 1), record.Channel{Active: fleetstatustest.NewRelease("v9", 9)}
 	withEarlierRecord := func(node *fleetstatus.NodeStatus) {

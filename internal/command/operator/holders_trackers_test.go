@@ -74,7 +74,7 @@ func TestRollbackVerifiesNoCopyWithoutATracker(t *testing.T) {
 	require.NoError(t, err)
 	defer operator.Close()
 	rereads := &rollbackRereads{isVerified: map[manifest.Digest]bool{}, pending: []*record.Release{fleetstatustest.NewRelease("v1", 1)}, startTime: time.Now()}
-	err = operator.verifyRollbackCopies(t.Context(), "v1", rereads, holderLeases{}, func(*record.Release) bool { return true })
+	err = operator.verifyRollbackCopies(t.Context(), "v1", rereads, func(*record.Release) bool { return true })
 	require.ErrorContains(t, err, `no tracker has listed the holders of release "v1"`)
 	require.Empty(t, rereads.isVerified)
 }

@@ -192,7 +192,6 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 		return err
 	}
 	p.transfer.Publication, p.transfer.MaxBitsPerSecond = p.start.Position, p.request.MaxUploadBitsPerSecond
-	p.transfer.AllowsEviction = p.request.AllowsEviction
 	if baseRelease != nil {
 		p.transfer.BaseDigest, p.transfer.LaterBaseDigests = baseRelease.ManifestDigest, p.listLaterBaseDigests()
 	}

@@ -35,7 +35,7 @@ type PublishRequest struct {
 	AllowsUnmatched bool
 	// Plan, if set, is the one under which the release is activated. The commit sets its position and its fallback.
 	Plan *record.Plan
-	// AllowsEviction lets a full origin delete retained releases before the commit: with publisher credentials, only those of their channel.
+	// AllowsEviction lets the command delete retained releases if no origin has room otherwise: with publisher credentials, only those of their channel.
 	AllowsEviction bool
 	// CopyCount is the number of machines that Publication.WaitForCopies waits for. Zero
 	// selects 2, or 1 while the fleet knows no second node for the channel.
@@ -93,7 +93,6 @@ type publisher struct {
 	variants    []*publisher
 	parent      *publisher
 	variantName string
-	spaceCheck  variantSpaceCheck
 
 	// Set by findInputs and prepareSource.
 	listing     *chunking.Listing
@@ -204,7 +203,7 @@ func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelC
 func (p *publisher) commitPublication(ctx context.Context) (*Publication, error) {
 	parts := p.listParts()
 	last := parts[len(parts)-1]
-	committed, discarded, err := p.reservation.commitRelease(ctx, last.describeUpload(ctx, last.release), p.computeTreeDigest(), p.request.IsStaged, p.request.Plan)
+	committed, discarded, err := p.reservation.commitRelease(ctx, last.describeUpload(ctx, last.release), p.computeTreeDigest(), p.request.IsStaged, p.request.Plan, p.prepareRetention(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,9 @@ func (c *channelEdit) discardVersions(inputs recoveryInputs, versions []record.C
 				!slices.ContainsFunc(own.Recent, func(other record.Release) bool { return other.Name == release.Name && !other.IsOnlyStaged })
 			c.Recent = append(c.Recent, release)
 		}
+		if c.RetainedCount > 0 && !c.IsRetained(&release) {
+			c.Retained = append(c.Retained, release)
+		}
 	}
 	c.trimRecent() // the trackers' history has the others
 	return nil

@@ -108,6 +108,7 @@ func (r *reservation) withdrawLease(ctx context.Context, cause error) {
 // commitRelease returns a committed record in which release is active or staged,
 // and the staged release that it has discarded, if any.
 func (r *reservation) commitRelease(ctx context.Context, release record.Release, treeDigest manifest.Digest, isStaged bool, plan *record.Plan,
+	prepareRetention func(*channelEdit),
 ) (committed *record.Record, discarded *record.Release, err error) {
 	isLapsed := r.operator.newLapseCheck(ctx)
 	var snapshot *fleetstatus.Snapshot
@@ -126,6 +127,7 @@ func (r *reservation) commitRelease(ctx context.Context, release record.Release,
 		channel.reserved = r.committed.State.GetChannel(r.operator.channel)
 		channel.wasNameUnused = !r.operator.readChannel(r.committed.State).isNameUsed(release.Name)
 		channel.treeDigest = treeDigest
+		prepareRetention(channel)
 		err := channel.commitRelease(r.position, release, isStaged)
 		if isSameRelease(discarded, channel.Staged) || isSameRelease(discarded, channel.Active) {
 			discarded = nil

@@ -13,7 +13,7 @@ import (
 	"rackswarm/internal/service/trackerclient"
 )
 
-// maxAskedServerCount limits the holders that a rollback asks to reread or to pin its release.
+// maxAskedServerCount limits the holders that a rollback asks to reread its release.
 const maxAskedServerCount = 4
 
 // RollBack makes the earlier release called name active again, and supersedes every
@@ -23,13 +23,7 @@ func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) 
 }
 
 // rollBackIfNeeded is RollBack, but only confirms a state of the channel for which checkNeeded returns false.
-func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehash bool, checkNeeded func(*channelEdit) (bool, error)) (_ *Rollout, err error) {
-	leases := holderLeases{}
-	defer func() {
-		if !errors.Is(err, ErrOutcomeUnknown) { // Otherwise the record may still take effect.
-			leases.endLeases(ctx)
-		}
-	}()
+func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehash bool, checkNeeded func(*channelEdit) (bool, error)) (*Rollout, error) {
 	var rereads rollbackRereads
 	var release *record.Release
 	var contents []*record.Release
@@ -37,7 +31,7 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	isStillNeeded := func(content *record.Release) bool {
 		return slices.ContainsFunc(o.listNeededContents(ctx, release), func(needed *record.Release) bool { return needed.Variant == content.Variant })
 	}
-	heldPositions := map[string]map[string]record.Position{} // by variant, once a holder has confirmed
+	checks := holderChecks{}
 	isLapsed := o.newLapseCheck(ctx)
 	hasRenewedTimeout := false
 	edit := func(channel *channelEdit) (err error) {
@@ -55,8 +49,7 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 				return err
 			}
 		}
-		// After a conflict, the other command may have displaced the release, or its content in another channel.
-		if contents, err = o.checkContentsHeld(ctx, contents, listRetentionPositions(channel.next), heldPositions, leases, isStillNeeded); err != nil {
+		if contents, err = o.checkContentsHeld(ctx, channel, release, contents, checks, isStillNeeded); err != nil {
 			return err
 		}
 		// A silent tracker delays the check of each variant. The next call reuses the results, within a new commandTimeout.
@@ -69,7 +62,7 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	}
 	committed, err := o.changeRollout(ctx, edit)
 	for errors.Is(err, errDeferred) {
-		if err = o.verifyRollbackCopies(ctx, name, &rereads, leases, isStillNeeded); err == nil {
+		if err = o.verifyRollbackCopies(ctx, name, &rereads, isStillNeeded); err == nil {
 			contents = nil // Servers may have left or returned during the reread.
 			committed, err = o.changeRollout(ctx, edit)
 		}
@@ -87,21 +80,24 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 	return rollout, nil
 }
 
-// checkContentsHeld calls checkHeld for each of contents whose entry in heldPositions is outdated, and updates that.
-// It returns contents without those that lack a holder and are no longer needed.
-func (o *Operator) checkContentsHeld(ctx context.Context, contents []*record.Release, positions map[string]record.Position,
-	heldPositions map[string]map[string]record.Position, leases holderLeases, isStillNeeded func(*record.Release) bool,
+// holderChecks has, by variant, the channel's retention position under which a holder has confirmed its copy.
+type holderChecks map[string]record.Position
+
+// checkContentsHeld calls checkHeld for each of contents, which belong to release. It returns contents without those that lack a holder and are no longer needed.
+// After a conflict, it repeats a check only if the record does not list release, so that the other command may have displaced it.
+func (o *Operator) checkContentsHeld(ctx context.Context, channel *channelEdit, release *record.Release, contents []*record.Release,
+	checks holderChecks, isStillNeeded func(*record.Release) bool,
 ) (heldContents []*record.Release, _ error) {
+	positions := listRetentionPositions(channel.next)
 	for _, content := range contents {
-		if lease := leases.getLease(o.dialer, content.Variant); lease.isOutdated(heldPositions[content.Variant], positions) {
-			if err := o.checkHeld(ctx, content, positions, lease); err != nil {
-				lease.holders = nil // extendHistory repeats a refused change, which must not skip the check.
+		if position, isChecked := checks[content.Variant]; !isChecked || !channel.IsRetained(release) && position != positions[o.channel] {
+			if err := o.checkHeld(ctx, content, positions); err != nil {
 				if isStillNeeded(content) {
 					return contents, addVariantName(content.Variant, err)
 				}
 				continue
 			}
-			heldPositions[content.Variant] = positions
+			checks[content.Variant] = positions[o.channel]
 		}
 		heldContents = append(heldContents, content)
 	}

@@ -227,3 +227,20 @@ func measureNewFiles(release *manifest.Manifest, held []*manifest.Manifest) (siz
 	}
 	return sizeBytes, unlinkableBytes
 }
+
+// listRecordedManifests returns the distinct manifest digests of releases, and of the active, staged, recent and retained releases of each channel.
+func listRecordedManifests(state record.State, releases ...*record.Release) (digests []manifest.Digest) {
+	for _, name := range state.ListChannelNames() {
+		channel := state.GetChannel(name)
+		releases = append(releases, channel.Active, channel.Staged)
+		for _, release := range slices.Concat(channel.Recent, channel.Retained) {
+			releases = append(releases, &release)
+		}
+	}
+	for _, release := range record.ListContents(releases...) {
+		if release != nil && !slices.Contains(digests, release.ManifestDigest) {
+			digests = append(digests, release.ManifestDigest)
+		}
+	}
+	return digests
+}

@@ -156,7 +156,7 @@ func (p *publisher) sendRelease(ctx context.Context) error {
 			group.Go(func() error { return p.transfer.Reader.CheckUnchanged(ctx) })
 		}
 	}
-	group.Go(func() error { return p.sendWithRetries(ctx, startCheck) })
+	group.Go(func() error { return p.sendWithDeletions(ctx, startCheck) })
 	return group.Wait()
 }
 
@@ -175,11 +175,7 @@ func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
 			p.restoreDeltaMaps(ctx)
 		}
 		preparedClient, preparedAddress = client, address
-		objection, err := p.setEvictionConsent(ctx, client)
-		if err != nil {
-			return false, err
-		}
-		err = addEvictionObjection(client.SendRelease(ctx, p.transfer), objection)
+		err = client.SendRelease(ctx, p.transfer)
 		p.uploadedBytes += progress.SentBytes.Load()
 		p.uploadWireBytes += progress.WireBytes.Load()
 		hasProgressed, maxStoredBytes[address] = progress.GetStoredBytes() > maxStoredBytes[address], max(progress.GetStoredBytes(), maxStoredBytes[address])
@@ -190,7 +186,7 @@ func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
 			return hasProgressed, err
 		}
 		onSent()
-		return hasProgressed, addEvictionObjection(client.FinishUpload(ctx), objection)
+		return hasProgressed, client.FinishUpload(ctx)
 	})
 }
 

@@ -55,9 +55,8 @@ func (p *publisher) runParts(ctx context.Context, run func(context.Context, *pub
 	if err := p.checkCommonFiles(ctx); err != nil {
 		return err
 	}
-	p.variants[0].connector.preferredAddress = p.findOriginForVariants(ctx)
 	for index, variant := range p.variants {
-		if index > 0 && p.request.AllowsEviction { // An origin evicts with that consent only for the variants that are uploaded to it.
+		if index > 0 { // One origin then has the whole release at the commit.
 			variant.connector.preferredAddress = p.variants[index-1].connector.address
 		}
 		p.operator.progress.printLinef("Variant %s (%d of %d):", variant.variantName, index+1, len(p.variants))
@@ -158,8 +157,13 @@ func (p *publisher) describeUpload(ctx context.Context, content record.Release) 
 // confirmVariants returns nil once all variants are durable at the same time. An origin may have restarted, or evicted one for a later one.
 func (p *publisher) confirmVariants(ctx context.Context) error {
 	return runConfirmationRounds(ctx, func(ctx context.Context) error {
-		if err := p.redirectVariants(ctx, func(ctx context.Context, variant *publisher) error { return variant.confirmCopy(ctx) }); err != nil {
-			return err
+		for index, variant := range p.variants {
+			if index > 0 { // An origin that hangs would cost each variant a timeout.
+				variant.connector.preferredAddress = p.variants[index-1].connector.address
+			}
+			if err := variant.confirmCopy(ctx); err != nil {
+				return addVariantName(variant.variantName, err)
+			}
 		}
 		return p.checkVariantSources(ctx)
 	}, p.finishVariants)

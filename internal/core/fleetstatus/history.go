@@ -18,7 +18,9 @@ type History struct {
 	ActiveRelease string         `json:"active_release"`
 	StagedRelease string         `json:"staged_release"`
 	Entries       []HistoryEntry `json:"releases"` // newest first
-	OtherChannels []string       `json:"other_channels"`
+	// RetainedReleases are those that the origins keep, the last committed first.
+	RetainedReleases []string `json:"retained_releases"`
+	OtherChannels    []string `json:"other_channels"`
 	// Deployment is set if the command names a release.
 	Deployment *Deployment `json:"deployment,omitempty"`
 }
@@ -53,6 +55,10 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 	history := &History{
 		FormatVersion: FormatVersion, Channel: channelName, ActiveRelease: getReleaseName(channel.Active), StagedRelease: getReleaseName(channel.Staged), Entries: []HistoryEntry{},
 		OtherChannels: slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return name == channelName }),
+	}
+	history.RetainedReleases = []string{}
+	for _, release := range channel.ListRetained() {
+		history.RetainedReleases = append(history.RetainedReleases, release.Name)
 	}
 	uploads, holderCounts, isListed := channel.ListUploads(), map[manifest.Digest]int{}, map[record.Position]bool{}
 	addEntry := func(entry HistoryEntry, release *record.Release) {
@@ -92,7 +98,7 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 	for _, upload := range uploads {
 		addEntry(HistoryEntry{Position: upload.Position, Action: record.ActionUpload, Detail: describeAction(&record.State{Action: record.ActionUpload})}, upload)
 	}
-	for _, release := range slices.Concat(outcomes.activated, listPointers(channel.Recent)) {
+	for _, release := range slices.Concat(outcomes.activated, listPointers(channel.Recent), listPointers(channel.Retained)) {
 		if !isListed[release.Position] {
 			entry := HistoryEntry{Position: release.Position, Action: inferAction(channel, release)}
 			if failed := FindRolledBackRelease(channel, release); failed != nil {
@@ -200,6 +206,8 @@ func describeAction(state *record.State) string {
 	case record.ActionLimit:
 		return fmt.Sprintf("rack ingress %s, rack egress %s, site link %s", FormatBitRate(state.Limits.RackIngressBitsPerSecond),
 			FormatBitRate(state.Limits.RackEgressBitsPerSecond), FormatBitRate(state.Limits.SiteLinkBitsPerSecond))
+	case record.ActionDeleteRelease:
+		return "releases: " + JoinNames(state.DeletedNames, maxListedCount)
 	case record.ActionRemoveNode:
 		return "nodes: " + JoinNames(state.RemovedNames, maxListedCount)
 	case record.ActionFormGroup, record.ActionRecoverGroup, record.ActionAddTracker, record.ActionRemoveTracker:

@@ -37,6 +37,8 @@ type Report struct {
 	CanClone bool
 	// SharingThreshold is that of a server's --sharing-threshold.
 	SharingThreshold retention.SharingThreshold
+	// RetainedCount is an origin's --retain-releases, or zero without that flag.
+	RetainedCount int
 	// MachineID is equal for the nodes in one network namespace of one running kernel. It is zero if unknown.
 	MachineID uint64
 

@@ -37,7 +37,7 @@ const (
 func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 	details := &trackerpb.Details{
 		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler, CanClone: report.CanClone,
-		SharingThresholdBytes: int64(report.SharingThreshold), MachineId: report.MachineID,
+		SharingThresholdBytes: int64(report.SharingThreshold), MachineId: report.MachineID, RetainedCount: uint32(report.RetainedCount),
 		RecordPosition: record.EncodePosition(report.RecordPosition),
 		Warnings:       EncodeWarnings(report.Warnings), ChannelPatterns: report.ChannelPatterns,
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(), IsCertificateShared: report.IsCertificateShared,
@@ -136,6 +136,7 @@ func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 	report := Report{
 		Reason: details.GetReason(), IsReady: details.GetIsReady(), IsScheduler: details.GetIsScheduler(), CanClone: details.GetCanClone(),
 		SharingThreshold: retention.SharingThreshold(details.GetSharingThresholdBytes()), MachineID: details.GetMachineId(),
+		RetainedCount:  int(min(details.GetRetainedCount(), record.MaxRetainedCount)),
 		RecordPosition: record.DecodePosition(details.GetRecordPosition()),
 		FreeBytes:      progress.GetFreeBytes(), DownloadedBytes: progress.GetDownloadedBytes(),
 		Warnings:          decodeWarnings(details.GetWarnings()),

@@ -312,6 +312,9 @@ func FormatHistory(history *History) string {
 	if len(history.Entries) == 0 {
 		text = "No release has been published.\n"
 	}
+	if names := history.RetainedReleases; len(names) > 0 {
+		text += "\n" + FormatTable([][]string{{"The origins keep " + JoinNames(names, maxListedCount) + "."}})
+	}
 	if len(history.OtherChannels) > 0 {
 		text += "\n" + FormatTable([][]string{{fmt.Sprintf("This is channel %s; --channel selects %s.", history.Channel, JoinNames(history.OtherChannels, maxListedCount))}})
 	}

@@ -5,14 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/core/retention"
-	"rackswarm/test/knownissue"
 )
 
 // newInterleavedBtrfsOrigin returns a store with reserveBytes and little else free, in whose first pack every second piece is only in the oldest release.
@@ -44,55 +42,19 @@ func newInterleavedBtrfsOrigin(t *testing.T, reserveBytes int64) *fullOrigin {
 	return o
 }
 
-func TestBtrfsOriginEvictsOnlyIfTheRestOfThePackFitsInTheReserve(t *testing.T) {
+func TestBtrfsOriginProposesADeletionOnlyIfTheRestOfThePackFitsInTheReserve(t *testing.T) {
 	const keptBytes = 80 * testPieceSize
 	for _, reserveBytes := range []int64{keptBytes / 2, 3 * keptBytes / 2, 3 * keptBytes} {
 		o, next := newInterleavedBtrfsOrigin(t, reserveBytes), newSizedRelease(160, 60)
 		view := o.openGuardedUpload(next)
-		view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
-		if err := errors.Join(view.Reserve(), next.writePieces(view, 60), o.Sync()); reserveBytes < keptBytes {
-			require.ErrorIs(t, err, syscall.ENOSPC)
+		if err := view.Reserve(); reserveBytes < keptBytes {
+			require.ErrorContains(t, err, "would not make room")
 			o.requireComplete(o.active, o.oldest)
 		} else {
-			require.NoError(t, err)
+			o.deleteProposed(err)
+			require.NoError(t, errors.Join(view.Reserve(), next.writePieces(view, 60), o.Sync()))
 			o.requireComplete(o.active)
 			requireReadable(t, view, next)
 		}
 	}
-}
-
-func TestConsentOnBtrfsEvictsAReleaseIfTheRestOfItsPackExceedsTheReserve(t *testing.T) {
-	o, next := newInterleavedBtrfsOrigin(t, 40*testPieceSize), newSizedRelease(160, 60)
-	view := o.openGuardedUpload(next)
-	view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
-	err := errors.Join(view.Reserve(), next.writePieces(view, 60), o.Sync())
-	if err != nil {
-		require.ErrorIs(t, err, syscall.ENOSPC)
-		o.requireComplete(o.active, o.oldest)
-	}
-	// The oldest release has 80 pieces of its own.
-	knownissue.ExpectFailure(t, "on Btrfs, an upload with consent is refused if the rest of the evicted release's pack exceeds the reserve", err != nil)
-}
-
-func TestMeasuredSpaceOnBtrfsSufficesForAnUploadThatSharesPiecesWithARollbackRelease(t *testing.T) {
-	o, consent := newInterleavedBtrfsOrigin(t, 40*testPieceSize), retention.EvictionConsent{IsGranted: true}
-	o.entries = nil
-	o.addEntry(o.oldest, retention.ClassRollback)
-	o.addEntry(o.active, retention.ClassRollback)
-	var seeds []byte
-	for seed := range byte(110) {
-		seeds = append(seeds, 2*seed) // The first 80 are in both releases.
-	}
-	next := newTestRelease(seeds...)
-	require.Less(t, next.GetSizeBytes(), o.MeasureUploadSpace(consent))
-	view := o.openGuardedUpload(next)
-	view.SetEvictionConsent(consent)
-	err := view.Reserve()
-	if err == nil {
-		err = next.writePieces(view, len(seeds))
-	}
-	if err != nil {
-		require.ErrorIs(t, err, syscall.ENOSPC)
-	}
-	knownissue.ExpectFailure(t, "the space check for variants counts a pack as available although a variant keeps some of its pieces", err != nil)
 }

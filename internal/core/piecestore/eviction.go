@@ -14,47 +14,32 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-const (
-	// replanInterval spares the writers of an undecided upload from each visiting every piece.
-	replanInterval = 500 * time.Millisecond
-	// maxReplicatedAge is how long a view uses one result of Options.ListReplicated.
-	maxReplicatedAge = 5 * time.Second
-	// reconfirmationDelay follows a failure of Options.ConfirmReplicated, which makes another node read a release.
-	reconfirmationDelay = time.Minute
-)
+// replanInterval spares the writers of an undecided upload from each visiting every piece.
+const replanInterval = 500 * time.Millisecond
 
-// LastCopyError reports that a release would fit only without retained releases that it may not evict.
-type LastCopyError struct {
+// RetainedSpaceError reports that the known pieces of a release fit only once the record no longer lists some releases.
+type RetainedSpaceError struct {
 	*retention.SpaceError
 
-	// ManifestDigests are those of all such releases.
+	// ManifestDigests are those of the releases to delete, the least valuable first.
 	ManifestDigests []manifest.Digest
+	// SpareBytes would remain beside the whole release after the deletion of every release that may be deleted.
+	SpareBytes int64
 }
 
-// SetEvictionConsent lets the upload evict the retained releases that consent covers. It precedes Reserve.
-func (v *View) SetEvictionConsent(consent retention.EvictionConsent) { v.consent = consent }
+// SetChannelScope limits a RetainedSpaceError to the releases that only channel lists, unless that is empty. It precedes Reserve.
+func (v *View) SetChannelScope(channel string) { v.channelScope = channel }
 
-// SetRefusalDeferred makes the upload's lack of space a retention.ErrUndecided, for as long as the
-// policy pins a release that the upload may evict later. Reserve follows the call that ends this.
-func (v *View) SetRefusalDeferred(isDeferred bool) {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
-	v.defersRefusal = isDeferred
-}
-
-// MeasureUploadSpace returns what a new upload could use after the evictions that it is permitted.
-// The uploads with uploadedDigests count as evictable, even if they are finished.
-func (s *Store) MeasureUploadSpace(consent retention.EvictionConsent, uploadedDigests ...manifest.Digest) (availableBytes int64) {
+// MeasureUploadSpace returns what a new upload could use. With includesListed, that includes
+// the space of the listed releases that a RetainedSpaceError could name under channelScope.
+func (s *Store) MeasureUploadSpace(includesListed bool, channelScope string) (availableBytes int64) {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	_ = s.reclaimSpace(context.Background()) // Run reports a failure.
 	usage := s.measureGuaranteedUsage(0, true)
-	for index, item := range usage.items {
-		if slices.Contains(uploadedDigests, item.id) {
-			usage.Releases[index].Priority = usage.policy.GetManifestPriority(item.id)
-		}
+	if includesListed {
+		usage.unmarkLastCopies(channelScope)
 	}
-	usage.markLastCopies(consent, nil)
 	return usage.computeAvailableBytes(retention.ClassUpload)
 }
 
@@ -75,20 +60,13 @@ func (u *diskUsage) computeAvailableBytes(class retention.Class) int64 {
 	return u.Free.Add(u.ComputeReclaimable(class)).Subtract(u.Reserve).Bytes
 }
 
-// markLastCopies returns the evictable retained releases that neither consent nor replicatedDigests covers.
-func (u *diskUsage) markLastCopies(consent retention.EvictionConsent, replicatedDigests []manifest.Digest) (marked []manifest.Digest) {
+// unmarkLastCopies makes the listed releases within channelScope candidates. No plan of u may be executed afterwards.
+func (u *diskUsage) unmarkLastCopies(channelScope string) {
 	for index, item := range u.items {
-		switch release := &u.Releases[index]; {
-		case !item.isStored || release.Class == retention.ClassPinned || !u.policy.IsRetained(item.id):
-		case u.policy.AllowsEviction(item.id, consent):
-			u.consented = append(u.consented, index)
-		case slices.Contains(replicatedDigests, item.id):
-			u.replicated = append(u.replicated, index)
-		default:
-			release.IsLastCopy, marked = true, append(marked, item.id)
+		if release := &u.Releases[index]; release.IsLastCopy {
+			release.IsLastCopy = channelScope != "" && u.policy.IsListedOutside(item.id, channelScope)
 		}
 	}
-	return marked
 }
 
 // evictReleases plans for all that the view needs, but deletes only until sizeBytes fit, so that an
@@ -115,17 +93,7 @@ func (v *View) evictReleases(sizeBytes, extraBytes int64) error {
 			if sizeBytes <= v.readAvailableBytes(sizeBytes) {
 				return nil
 			}
-			endEviction := func() {}
-			if id := usage.items[deleted[position]].id; slices.Contains(usage.replicated, deleted[position]) {
-				if endEviction = v.store.options.ConfirmReplicated(id); endEviction == nil {
-					v.unconfirmedDigests, v.unconfirmedTime = append(v.unconfirmedDigests, id), time.Now()
-					break
-				}
-			} else if slices.Contains(usage.consented, deleted[position]) {
-				endEviction = v.store.options.BeginConsentedEviction(id)
-			}
-			err := usage.deleteItem(deleted[position], retention.ReasonSpace)
-			if endEviction(); err != nil {
+			if err := usage.deleteItem(deleted[position], retention.ReasonSpace); err != nil {
 				return err
 			}
 			_ = v.store.reclaimSpace(context.Background()) // A pack that cannot be trimmed is left out of the next plan.
@@ -145,7 +113,7 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 	s.planMutex.Lock()
 	defer s.planMutex.Unlock()
 	s.mutex.Lock()
-	isEvicted, defersRefusal, neededBytes := v.isEvicted, v.defersRefusal, v.missingBytes+v.sumPrecedingBytesLocked()
+	isEvicted, neededBytes := v.isEvicted, v.missingBytes+v.sumPrecedingBytesLocked()
 	if !isEvicted {
 		v.reservedCount = len(v.entryIDs)
 	}
@@ -162,9 +130,6 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 		}
 		usage, deleted, err = v.planWithEvidence(neededBytes, extraBytes)
 	}
-	if defersRefusal && errors.Is(err, syscall.ENOSPC) {
-		err = retention.ErrUndecided
-	}
 	if err != nil && !errors.Is(err, retention.ErrUndecided) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -173,40 +138,41 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 	return usage, deleted, err
 }
 
-// planWithEvidence repeats a plan that refuses the view or deletes a committed release. It costs
-// a look at every pack and possibly a request to other nodes.
+// planWithEvidence repeats a plan that refuses the view or deletes a committed release. It costs a look at every pack.
 func (v *View) planWithEvidence(neededBytes, extraBytes int64) (usage *diskUsage, deleted []int, err error) {
 	s := v.store
 	s.mutex.Lock()
-	isCommitted, isReserveWritable := s.policy.GetManifestPriority(v.id).Class == retention.ClassPinned, v.unusableBytes == 0
+	isReserveWritable := v.unusableBytes == 0
 	s.mutex.Unlock()
 	s.compactPacks(neededBytes + extraBytes)
 	usage = s.measureGuaranteedUsage(neededBytes, isReserveWritable)
-	if deleted, err = v.planDeletions(usage, extraBytes); !slices.ContainsFunc(deleted, usage.isCommitted) {
-		return usage, deleted, err
-	}
-	// An upload relies on no other node, which may lose its copy before a failed publication has ended.
-	var replicatedDigests []manifest.Digest
-	if isCommitted {
-		replicatedDigests = v.listReplicated()
-	}
-	lastCopies := usage.markLastCopies(v.consent, replicatedDigests)
 	deleted, err = v.planDeletions(usage, extraBytes)
 	if shortage, isRefused := errors.AsType[*retention.SpaceError](err); isRefused {
-		err = &LastCopyError{SpaceError: shortage, ManifestDigests: lastCopies}
+		return nil, nil, v.explainShortage(usage, extraBytes, shortage)
 	}
 	return usage, deleted, err
 }
 
-// listReplicated is Options.ListReplicated without the releases whose confirmation has just failed. The caller holds deletionMutex.
-func (v *View) listReplicated() []manifest.Digest {
-	if time.Since(v.replicatedTime) > maxReplicatedAge {
-		v.replicatedDigests, v.replicatedTime = v.store.options.ListReplicated(), time.Now()
+// explainShortage returns a *RetainedSpaceError if the deletion of listed releases is certain to make room for the whole view.
+func (v *View) explainShortage(usage *diskUsage, extraBytes int64, shortage *retention.SpaceError) error {
+	usage.unmarkLastCopies(v.channelScope)
+	deleted, err := v.planDeletions(usage, extraBytes)
+	switch {
+	case errors.Is(err, retention.ErrUndecided):
+		return err
+	case err != nil && v.channelScope != "":
+		return fmt.Errorf("%w; deleting rollback releases of channel %q would not make room, and an operator must delete those of other channels", shortage, v.channelScope)
+	case err != nil:
+		return fmt.Errorf("%w; deleting rollback releases would not make room", shortage)
 	}
-	if time.Since(v.unconfirmedTime) > reconfirmationDelay {
-		v.unconfirmedDigests = nil
+	needed, unknown := usage.SumReservations(usage.owners[v])
+	explained := &RetainedSpaceError{SpaceError: shortage, SpareBytes: usage.computeAvailableBytes(retention.ClassUpload) - needed.Add(unknown).Bytes}
+	for _, index := range deleted {
+		if usage.Releases[index].IsListed {
+			explained.ManifestDigests = append(explained.ManifestDigests, usage.items[index].id)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(v.replicatedDigests), func(digest manifest.Digest) bool { return slices.Contains(v.unconfirmedDigests, digest) })
+	return explained
 }
 
 func (v *View) planDeletions(usage *diskUsage, extraBytes int64) ([]int, error) {

@@ -1,6 +1,7 @@
 package piecestore
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -15,105 +16,86 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// openGuardedUpload returns an upload that knows every hash, and evicts no last copy.
+// listReleases makes the record list every release of the policy, in the channel that channels has for it.
+func (o *fullOrigin) listReleases(channels map[manifest.Digest]string) {
+	for index := range o.entries {
+		entry := &o.entries[index]
+		entry.ManifestDigest, entry.IsListed, entry.Channel = entry.ID, true, channels[entry.ID]
+	}
+}
+
+// openGuardedUpload returns an upload that knows every hash, beside listed releases.
 func (o *fullOrigin) openGuardedUpload(release testRelease) *View {
+	o.listReleases(nil)
 	o.addEntry(release, retention.ClassUpload)
 	return o.openTestView(release.Manifest)
 }
 
-func TestUploadEvictsNoLastCopy(t *testing.T) {
-	o, next := newFullOrigin(t), newSizedRelease(100, 30)
-	o.addEntry(o.newer, retention.ClassBase)
-	view := o.openGuardedUpload(next)
-	var refusal *LastCopyError
-	require.ErrorAs(t, view.Reserve(), &refusal)
-	require.ElementsMatch(t, []manifest.Digest{o.oldest.getDigest(), o.newer.getDigest()}, refusal.ManifestDigests)
-	require.ErrorIs(t, next.writePieces(view, 30), syscall.ENOSPC)
-	o.requireComplete(o.active, o.newer, o.oldest)
+// deleteProposed ends the retention of the releases that err names.
+func (o *fullOrigin) deleteProposed(err error) {
+	refusal, isProposed := errors.AsType[*RetainedSpaceError](err)
+	require.True(o.t, isProposed, "error: %v", err)
+	o.entries = slices.DeleteFunc(o.entries, func(entry retention.Entry) bool { return slices.Contains(refusal.ManifestDigests, entry.ID) })
+	o.SetPolicy(retention.Policy{Entries: o.entries})
 }
 
-// replicateNewer makes other nodes keep all but the oldest release.
-func (o *fullOrigin) replicateNewer(isConfirmed bool) {
-	o.options.ListReplicated = func() []manifest.Digest { return []manifest.Digest{o.active.getDigest(), o.newer.getDigest()} }
-	o.options.ConfirmReplicated = func(manifest.Digest) (endEviction func()) {
-		if isConfirmed {
-			endEviction = func() {}
-		}
-		return endEviction
+func TestRefusalNamesTheOldestListedReleaseWhoseSpaceSuffices(t *testing.T) {
+	for _, class := range []retention.Class{retention.ClassUpload, retention.ClassPinned} {
+		o, next := newFullOrigin(t), newSizedRelease(100, 30)
+		o.listReleases(nil)
+		o.addEntry(next, class)
+		view := o.openTestView(next.Manifest)
+		err := next.writePieces(view, 30)
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		o.requireComplete(o.active, o.newer, o.oldest)
+		o.deleteProposed(err)
+		require.NoError(t, next.writePieces(view, 30))
+		o.requireComplete(o.active, o.newer)
 	}
 }
 
-func TestUploadEvictsNoReleaseThatOtherNodesKeep(t *testing.T) {
-	o, next := newFullOrigin(t), newSizedRelease(100, 30)
-	o.replicateNewer(true)
-	view := o.openGuardedUpload(next)
-	require.ErrorIs(t, view.Reserve(), syscall.ENOSPC)
-	require.ErrorIs(t, next.writePieces(view, 30), syscall.ENOSPC)
-	o.requireComplete(o.active, o.newer, o.oldest)
-}
-
-func TestConsentForOneChannelEvictsOnlyWhatNoOtherRetains(t *testing.T) {
+func TestRefusalNamesOnlyReleasesOfItsChannelScope(t *testing.T) {
 	for _, isNewerShared := range []bool{false, true} {
 		o, next := newFullOrigin(t), newSizedRelease(100, 30)
-		for index := range o.entries {
-			o.entries[index].Channel = map[manifest.Digest]string{o.newer.getDigest(): "sandbox", o.oldest.getDigest(): "default"}[o.entries[index].ID]
+		o.listReleases(map[manifest.Digest]string{o.newer.getDigest(): "sandbox", o.oldest.getDigest(): "default"})
+		if digest := o.newer.getDigest(); isNewerShared {
+			o.entries = append(o.entries, retention.Entry{ID: digest, ManifestDigest: digest, Class: retention.ClassRollback, Channel: "default", IsListed: true})
 		}
-		if isNewerShared {
-			o.entries = append(o.entries, retention.Entry{ID: o.newer.getDigest(), Class: retention.ClassRollback, Channel: "default"})
-		}
-		view, consent := o.openGuardedUpload(next), retention.EvictionConsent{IsGranted: true, Channel: "sandbox"}
-		require.Equal(t, isNewerShared, o.MeasureUploadSpace(consent) < next.GetSizeBytes())
-		view.SetEvictionConsent(consent)
-		if err := errors.Join(view.Reserve(), next.writePieces(view, 30)); isNewerShared {
-			require.ErrorIs(t, err, syscall.ENOSPC)
-			o.requireComplete(o.active, o.newer, o.oldest)
+		o.addEntry(next, retention.ClassUpload)
+		require.Equal(t, isNewerShared, o.MeasureUploadSpace(true, "sandbox") < next.GetSizeBytes())
+		view := o.openTestView(next.Manifest)
+		view.SetChannelScope("sandbox")
+		if err := view.Reserve(); isNewerShared {
+			require.ErrorContains(t, err, "would not make room")
 		} else {
-			require.NoError(t, err)
+			o.deleteProposed(err)
+			require.NoError(t, errors.Join(view.Reserve(), next.writePieces(view, 30)))
 			o.requireComplete(o.active, o.oldest)
 		}
 	}
 }
 
-func TestConsentIsReportedBeforeItsEviction(t *testing.T) {
-	o, next := newFullOrigin(t), newSizedRelease(100, 30)
-	var evictedDigests []manifest.Digest
-	o.options.BeginConsentedEviction = func(digest manifest.Digest) func() {
-		require.FileExists(t, o.getManifestPath(digest))
-		return func() {
-			require.NoFileExists(t, o.getManifestPath(digest))
-			evictedDigests = append(evictedDigests, digest)
-		}
-	}
-	view := o.openGuardedUpload(next)
-	view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
-	require.NoError(t, errors.Join(view.Reserve(), next.writePieces(view, 30)))
-	require.Equal(t, []manifest.Digest{o.oldest.getDigest()}, evictedDigests)
+func TestSurplusReleaseIsDeletedOnlyAfterItsCheck(t *testing.T) {
+	o := newFullOrigin(t)
+	o.listReleases(nil)
+	oldest := &o.entries[slices.IndexFunc(o.entries, func(entry retention.Entry) bool { return entry.ID == o.oldest.getDigest() })]
+	oldest.Class, oldest.IsSurplus = retention.ClassHistory, true
+	o.SetPolicy(retention.Policy{Entries: o.entries})
+	o.options.CheckDeletion = func(context.Context, manifest.Digest) error { return errors.New("no other origin has it") }
+	require.NoError(t, o.Collect(t.Context()))
+	o.requireComplete(o.active, o.newer, o.oldest)
+	o.options.CheckDeletion = func(context.Context, manifest.Digest) error { return nil }
+	require.NoError(t, o.Collect(t.Context()))
+	o.requireComplete(o.active, o.newer)
 }
 
-func TestCommittedReleaseEvictsOnlyWhatOtherNodesConfirm(t *testing.T) {
-	for _, isConfirmed := range []bool{false, true} {
-		o, next := newFullOrigin(t), newSizedRelease(100, 30)
-		o.replicateNewer(isConfirmed)
-		o.addEntry(next, retention.ClassPinned)
-		if err := next.writePieces(o.openTestView(next.Manifest), 30); isConfirmed {
-			require.NoError(t, err)
-			o.requireComplete(o.active, o.oldest)
-		} else {
-			var refusal *LastCopyError
-			require.ErrorAs(t, err, &refusal)
-			o.requireComplete(o.active, o.newer, o.oldest)
-		}
-	}
-}
-
-func TestReleaseWhoseDeletionFreesNothingIsNotEvicted(t *testing.T) {
+func TestReleaseWhoseDeletionFreesNothingIsNotProposed(t *testing.T) {
 	o, next := newFullOrigin(t), newSizedRelease(100, 30)
 	for _, path := range listFiles(t, o.directory, packExtension) {
 		require.NoError(t, os.Link(path, filepath.Join(o.directory, "backup-"+filepath.Base(path))))
 	}
 	view := o.openGuardedUpload(next)
-	view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
-	require.ErrorIs(t, view.Reserve(), syscall.ENOSPC)
+	require.ErrorContains(t, view.Reserve(), "would not make room")
 	require.ErrorIs(t, next.writePieces(view, 30), syscall.ENOSPC)
 	o.requireComplete(o.active, o.newer, o.oldest)
 }
@@ -178,42 +160,4 @@ func TestManifestWithACorruptInodeBlocksNoDeletion(t *testing.T) {
 	store.SetPolicy(retention.Policy{Entries: []retention.Entry{{ID: lost.getDigest(), Class: retention.ClassRollback}, {ID: expired.getDigest(), Class: retention.ClassExpired}}})
 	require.NoError(t, store.Collect(t.Context()))
 	require.Nil(t, store.FindRelease(expired.getDigest()))
-}
-
-func TestUploadThatNeedsTheSpaceOfItsPinnedBaseIsUndecided(t *testing.T) {
-	for _, pieceCount := range []byte{42, 60} {
-		o, next := newFullOrigin(t), newSizedRelease(100, pieceCount)
-		view := o.openUpload(next, 0)
-		o.SetPolicy(retention.Policy{Entries: append(slices.Clone(o.entries), retention.Entry{ID: o.newer.getDigest(), Class: retention.ClassPinned})})
-		view.SetRefusalDeferred(true)
-		view.LearnHashes(41)
-		require.NoError(t, view.Reserve())
-		require.ErrorIs(t, next.writePieces(view, 41), retention.ErrUndecided)
-		o.requireComplete(o.active, o.newer, o.oldest)
-
-		view.LearnHashes(len(next.Pieces))
-		o.SetPolicy(retention.Policy{Entries: o.entries})
-		view.SetRefusalDeferred(false)
-		if pieceCount == 60 {
-			require.ErrorIs(t, view.Reserve(), syscall.ENOSPC)
-			o.requireComplete(o.active, o.newer, o.oldest)
-			continue
-		}
-		require.NoError(t, view.Reserve())
-		require.NoError(t, next.writePieces(view, len(next.Pieces)))
-		o.requireComplete(o.active)
-	}
-}
-
-func TestSpaceOfANamedUploadIsAvailableOnce(t *testing.T) {
-	o, variant, consent := newFullOrigin(t), newSizedRelease(100, 20), retention.EvictionConsent{IsGranted: true}
-	expectedBytes := o.MeasureUploadSpace(consent)
-	view := o.openUpload(variant, 20)
-	saveManifest(t, view, variant)
-	for _, writtenCount := range []int{10, 20} {
-		require.NoError(t, variant.writePieces(view, writtenCount))
-		require.NoError(t, o.Sync())
-		require.InDelta(t, expectedBytes, o.MeasureUploadSpace(consent, variant.getDigest(), o.active.getDigest()), 3*testPieceSize, "%d pieces", writtenCount)
-	}
-	require.Less(t, o.MeasureUploadSpace(consent), expectedBytes-19*testPieceSize)
 }

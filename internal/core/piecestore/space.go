@@ -30,21 +30,28 @@ func (s *Store) SetPolicy(policy retention.Policy) {
 func (s *Store) Collect(ctx context.Context) error {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
-	err := s.executePlan(ctx, retention.ReasonExpired, func(state retention.State, cacheDeadline time.Time) []int {
-		return retention.PlanCollection(state.Releases, cacheDeadline)
+	err := s.executePlan(ctx, retention.ReasonExpired, func(usage *diskUsage) []int {
+		for index, item := range usage.items {
+			if release := &usage.Releases[index]; release.IsSurplus && s.options.CheckDeletion != nil {
+				release.IsLastCopy = s.options.CheckDeletion(ctx, item.id) != nil
+			}
+		}
+		return retention.PlanCollection(usage.Releases, usage.cacheDeadline)
 	})
 	if !s.volume.ReadStatus().IsReserveUsed() {
 		return err
 	}
-	return errors.Join(err, s.reclaimSpace(ctx), s.executePlan(ctx, retention.ReasonReserve, retention.PlanReserveRecovery))
+	return errors.Join(err, s.reclaimSpace(ctx), s.executePlan(ctx, retention.ReasonReserve, func(usage *diskUsage) []int {
+		return retention.PlanReserveRecovery(usage.State, usage.cacheDeadline)
+	}))
 }
 
 // executePlan deletes the items that plan returns. The caller holds deletionMutex.
-func (s *Store) executePlan(ctx context.Context, reason retention.Reason, plan func(state retention.State, cacheDeadline time.Time) []int) (err error) {
+func (s *Store) executePlan(ctx context.Context, reason retention.Reason, plan func(*diskUsage) []int) (err error) {
 	usage := s.measureUsage(0)
 	isManifestMissing := s.isManifestMissing()
 	usage.Releases[oldCacheIndex].IsSource, usage.Releases[newCacheIndex].IsSource = isManifestMissing, isManifestMissing
-	for _, index := range plan(usage.State, usage.cacheDeadline) {
+	for _, index := range plan(usage) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -66,7 +66,6 @@ func (o *fullOrigin) addEntry(release testRelease, class retention.Class) {
 func (o *fullOrigin) openUpload(release testRelease, knownCount int) *View {
 	o.addEntry(release, retention.ClassUpload)
 	view := o.OpenView(release.getDigest(), release.Manifest, nil)
-	view.SetEvictionConsent(retention.EvictionConsent{IsGranted: true})
 	view.LearnHashes(knownCount)
 	require.NoError(o.t, view.Reserve())
 	return view

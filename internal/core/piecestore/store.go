@@ -57,15 +57,8 @@ type Options struct {
 	ReserveBytes int64
 	// MinReservePercent is that of volume.Volume.
 	MinReservePercent int64
-	// ListReplicated returns the manifest digests of the retained releases that a committed one may evict: other nodes
-	// will keep them, or an operator has consented. It may be nil, and may block, but must not call the store.
-	ListReplicated func() []manifest.Digest
-	// ConfirmReplicated is called just before the eviction of one of those, and returns nil unless there is such a consent,
-	// or another node has reread its copy and keeps it. endEviction follows the deletion. It is set if ListReplicated is.
-	ConfirmReplicated func(manifestDigest manifest.Digest) (endEviction func())
-	// BeginConsentedEviction is called just before the eviction of a retained release that a View's consent covers.
-	// endEviction follows the deletion. It may be nil, and may block, but must not call the store.
-	BeginConsentedEviction func(manifestDigest manifest.Digest) (endEviction func())
+	// CheckDeletion precedes the deletion of a listed release with IsSurplus. If it is nil, no listed release is deleted.
+	CheckDeletion retention.DeletionCheck
 
 	// Tests replace these, to model crashes and faults.
 	packSize        int64
@@ -118,12 +111,6 @@ func Open(directory string, options Options) (*Store, error) {
 	options.packSize = cmp.Or(options.packSize, defaultPackSize)
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
-	}
-	if options.ListReplicated == nil {
-		options.ListReplicated = func() []manifest.Digest { return nil }
-	}
-	if options.BeginConsentedEviction == nil {
-		options.BeginConsentedEviction = func(manifest.Digest) func() { return func() {} }
 	}
 	if options.injectReadError == nil {
 		options.injectReadError = func() error { return nil }

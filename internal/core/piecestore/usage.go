@@ -34,8 +34,6 @@ type diskUsage struct {
 	items         []deletable   // by index in State.Releases
 	owners        map[*View]int // indexes in State.Releases
 	deleted       []int
-	// consented and replicated are the indexes of the retained releases that markLastCopies has left evictable, by its reason.
-	consented, replicated []int
 }
 
 // getRecordSpace includes the piece's header and its line in the pack's index.
@@ -102,6 +100,7 @@ func (u *diskUsage) listReleasesLocked() {
 	}
 	for digest, view := range s.releases {
 		stored := addView(deletable{digest, true}, view)
+		stored.IsLastCopy = stored.IsListed
 		// The publisher of a finished upload may be committing it.
 		if stored.IsOpen = isOpen[digest]; stored.Class == retention.ClassUpload && view.progress.IsDurable() && !slices.Contains(s.unfinishedDigests, digest) {
 			stored.Class = retention.ClassPinned
@@ -120,8 +119,8 @@ func (u *diskUsage) listAllocationsLocked() {
 	var allocations retention.AllocationSet
 	var owners []int
 	retainedFlags := make([]bool, len(u.items))
-	for index, item := range u.items {
-		retainedFlags[index] = u.packSpaces != nil && u.policy.IsRetained(item.id)
+	for index := range u.items {
+		retainedFlags[index] = u.packSpaces != nil && u.Releases[index].IsListed
 	}
 	isRetained := func(owner int) bool { return owner >= cacheItemCount && retainedFlags[owner] }
 	for _, piece := range u.store.entries.iterateEntries() {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/sparse"
 )
@@ -29,14 +28,10 @@ type View struct {
 	onChange          func()
 	getOffsets        func() *manifest.OffsetTable
 
-	consent retention.EvictionConsent
+	channelScope string // see SetChannelScope
 
 	// Guarded by Store.deletionMutex.
-	undecidedTime      time.Time         // of the last retention.ErrUndecided
-	replicatedDigests  []manifest.Digest // from Options.ListReplicated, at replicatedTime
-	replicatedTime     time.Time
-	unconfirmedDigests []manifest.Digest // for which Options.ConfirmReplicated has failed
-	unconfirmedTime    time.Time         // of the last such failure
+	undecidedTime time.Time // of the last retention.ErrUndecided
 
 	// Guarded by Store.mutex.
 	entryIDs       []int32                         // by piece index, for the pieces whose hashes are known
@@ -57,7 +52,6 @@ type View struct {
 	reservedCount int           // the leading pieces whose space is reserved
 	unusableBytes int64         // that statfs showed as available when a write was refused
 	isUpload      bool
-	defersRefusal bool // see SetRefusalDeferred
 	isEvicted     bool // an upload has lost pieces, which its publisher does not send again
 }
 

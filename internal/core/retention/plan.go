@@ -14,7 +14,7 @@ type Release struct {
 	IsOpen bool
 	// IsSource is set while an open release copies from this one, which raises it to ClassBase.
 	IsSource bool
-	// IsLastCopy is set for a retained release whose deletion needs a consent that the requester lacks.
+	// IsLastCopy is set for a release with IsListed that no other origin is known to keep.
 	IsLastCopy bool
 	// WriteTime orders the cache, and is compared with the cache deadline.
 	WriteTime time.Time
@@ -32,7 +32,7 @@ type State struct {
 func PlanCollection(releases []Release, cacheDeadline time.Time) (deleted []int) {
 	for index, release := range releases {
 		isExpired := release.Class == ClassExpired || release.Class == ClassCache && !release.IgnoresDeadline && release.WriteTime.Before(cacheDeadline)
-		if isExpired && !release.IsOpen && !release.IsSource {
+		if isKept := release.IsOpen || release.IsSource || release.IsLastCopy; (isExpired || release.IsSurplus) && !isKept {
 			deleted = append(deleted, index)
 		}
 	}
@@ -60,14 +60,31 @@ func PlanEviction(state State, requester int) ([]int, error) {
 	return deleted, nil
 }
 
-// PlanReserveRecovery returns the indexes of the cache to delete after other programs have used
-// some of the reserve. With a zero cacheDeadline it returns none.
+// PlanReserveRecovery returns the indexes of the cache and the history to delete after other programs
+// have used some of the reserve. With a zero cacheDeadline it returns none.
 func PlanReserveRecovery(state State, cacheDeadline time.Time) []int {
 	if cacheDeadline.IsZero() {
 		return nil
 	}
-	computeDeficit := func(deleted []int) Space { return state.Reserve.Subtract(state.Free.Add(state.computeFreed(deleted))) }
+	return state.planRecovery(state.Reserve, nil, state.listCandidates(Priority{Class: ClassCache}))
+}
+
+// PlanHeadroomRecovery returns the indexes of the history to delete so that headroom fits after the deletion of only cache.
+// With a zero cacheDeadline it returns none.
+func PlanHeadroomRecovery(state State, cacheDeadline time.Time, headroom Space) []int {
 	candidates := state.listCandidates(Priority{Class: ClassCache})
+	cacheCount := slices.IndexFunc(candidates, func(index int) bool { return state.Releases[index].Class == ClassHistory })
+	if cacheDeadline.IsZero() || cacheCount < 0 {
+		return nil
+	}
+	return state.planRecovery(state.Reserve.Add(headroom), candidates[:cacheCount], candidates[cacheCount:])
+}
+
+// planRecovery returns the fewest of candidates that come as close to target as all do. The space of the releases with freeIndexes counts as free.
+func (s State) planRecovery(target Space, freeIndexes, candidates []int) []int {
+	computeDeficit := func(deleted []int) Space {
+		return target.Subtract(s.Free.Add(s.computeFreed(slices.Concat(freeIndexes, deleted))))
+	}
 	minDeficit := computeDeficit(candidates)
 	return minimizeDeletions(candidates, func(deleted []int) bool { return computeDeficit(deleted) == minDeficit })
 }
@@ -177,10 +194,10 @@ func (r Release) getEffectiveClass() Class {
 // provisional: an origin has to store a release before the commit.
 func (r Release) isEvictableBy(requester Priority) bool {
 	switch class := r.getEffectiveClass(); {
-	case class <= ClassCache:
-		return !r.IsAwaited || !requester.IsProvisional
 	case r.IsLastCopy:
 		return false
+	case class <= ClassHistory:
+		return !r.IsAwaited || !requester.IsProvisional
 	case class == ClassPinned || requester.IsProvisional || requester.Class <= ClassCache:
 		return false
 	case class > ClassUpload && requester.Class == ClassUpload:

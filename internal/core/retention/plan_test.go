@@ -25,14 +25,13 @@ func generateState(t *rapid.T) State {
 		state.Releases = append(state.Releases, Release{
 			Priority: Priority{
 				Class(rapid.IntRange(1, int(ClassPinned)).Draw(t, "class")), rapid.IntRange(0, 5).Draw(t, "rank"),
-				isRare.Draw(t, "isProvisional"), isRare.Draw(t, "isAwaited"), isRare.Draw(t, "ignoresDeadline"),
+				isRare.Draw(t, "isProvisional"), isRare.Draw(t, "isAwaited"), isRare.Draw(t, "ignoresDeadline"), isRare.Draw(t, "isSurplus"), true,
 			},
 			IsOpen: index == 0 || isRare.Draw(t, "isOpen"), IsSource: isRare.Draw(t, "isSource"), IsLastCopy: isRare.Draw(t, "isLastCopy"),
 			WriteTime: time.Unix(rapid.Int64Range(1, 9).Draw(t, "writeTime"), 0),
 		})
-		if added := &state.Releases[index]; added.Class < ClassRollback {
-			added.IsLastCopy = false
-		}
+		added := &state.Releases[index]
+		added.IsLastCopy, added.IsSurplus = added.IsLastCopy && added.Class >= ClassHistory, added.IsSurplus && added.Class == ClassHistory
 		state.Allocations = append(state.Allocations, Allocation{Owners: []int{index}, Stored: generateSpace(t, 100)})
 	}
 	state.Allocations[0].Reserved = generateSpace(t, 200)
@@ -71,7 +70,9 @@ func selectReleases(state State, isSelected func(Release) bool) (indexes []int) 
 	return indexes
 }
 
-func isUnusedCache(r Release) bool { return r.Class <= ClassCache && !r.IsOpen && !r.IsSource }
+func isUnusedCache(r Release) bool {
+	return r.Class <= ClassHistory && !r.IsOpen && !r.IsSource && !r.IsLastCopy
+}
 
 func checkEviction(t *rapid.T) {
 	state := generateState(t)
@@ -85,7 +86,10 @@ func checkEviction(t *rapid.T) {
 	if err != nil {
 		require.ErrorIs(t, err, ErrDiskFull)
 		require.Empty(t, deleted, "a refused request deletes nothing")
-		evictableCache := selectReleases(state, func(r Release) bool { return isUnusedCache(r) && (!r.IsAwaited || !requester.IsProvisional) })
+		evictableCache := selectReleases(state, func(r Release) bool {
+			isUndecided := r.Class == ClassHistory && errors.Is(err, ErrUndecided)
+			return isUnusedCache(r) && !isUndecided && (!r.IsAwaited || !requester.IsProvisional)
+		})
 		require.False(t, simulateAllocation(state, evictableCache, false), "deleting cache suffices")
 		if requester.Class == ClassPinned && !requester.IsProvisional {
 			unpinned := selectReleases(state, func(r Release) bool {
@@ -102,19 +106,19 @@ func checkEviction(t *rapid.T) {
 		require.NotEqual(t, ClassPinned, victim.Class)
 		require.True(t, !victim.IsOpen || victim.Class == ClassUpload, "an open release is deleted")
 		require.False(t, simulateAllocation(state, slices.Delete(slices.Clone(deleted), position, position+1), false), "release %d could be spared", index)
-		if victim.Class <= ClassCache {
+		require.False(t, victim.IsLastCopy, "a last copy is deleted")
+		if victim.Class <= ClassHistory {
 			require.False(t, victim.IsAwaited && requester.IsProvisional, "a provisional request deletes awaited cache")
 			continue
 		}
 		require.False(t, requester.IsProvisional)
-		require.False(t, victim.IsLastCopy, "a last copy is deleted")
 		require.True(t, simulateAllocation(state, selectReleases(state, func(r Release) bool { return r.Class < ClassPinned }), true), "the request may still fail")
 		if victim.Class == ClassUpload {
 			require.Negative(t, victim.Compare(requester.Priority), "an upload yields to an earlier one")
 			continue
 		}
 		uncommitted := selectReleases(state, func(r Release) bool {
-			return isUnusedCache(r) || r.Class == ClassUpload && r.Compare(requester.Priority) < 0
+			return isUnusedCache(r) || r.Class == ClassUpload && !r.IsLastCopy && r.Compare(requester.Priority) < 0
 		})
 		require.False(t, simulateAllocation(state, uncommitted, false), "a committed release is deleted although uploads suffice")
 	}
@@ -131,7 +135,7 @@ func TestCollectionOfGeneratedStatesNeedsReason(t *testing.T) {
 		releases, deadline := generateState(t).Releases, time.Unix(rapid.Int64Range(0, 9).Draw(t, "deadline"), 0)
 		deleted := PlanCollection(releases, deadline)
 		for index, release := range releases {
-			hasReason := release.Class == ClassExpired || !release.IgnoresDeadline && deadline.After(release.WriteTime)
+			hasReason := release.Class == ClassExpired || release.IsSurplus || release.Class == ClassCache && !release.IgnoresDeadline && deadline.After(release.WriteTime)
 			require.Equal(t, isUnusedCache(release) && hasReason, slices.Contains(deleted, index))
 		}
 	})
@@ -179,7 +183,7 @@ func TestPolicyAssignsHighestEntry(t *testing.T) {
 		{ID: id, ManifestDigest: digest, Class: ClassPinned, IsProvisional: true},
 		{ID: id, ManifestDigest: digest, Class: ClassRollback},
 	}}
-	require.Equal(t, Priority{ClassPinned, 0, true, false, false}, policy.GetPriority(id))
+	require.Equal(t, Priority{Class: ClassPinned, IsProvisional: true}, policy.GetPriority(id))
 	require.Equal(t, ClassPinned, policy.GetManifestPriority(digest).Class)
 	require.Equal(t, ClassCache, policy.GetPriority(digest).Class)
 	policy.Entries = append(policy.Entries, Entry{ID: id, Class: ClassPinned})

@@ -1,18 +1,20 @@
 // Package retention decides which stored releases a node deletes. It is the only place that
 // does, for both storage engines, and it performs no I/O: an engine describes its State, and
-// executes the result of PlanCollection, PlanEviction or PlanReserveRecovery.
+// executes the result of PlanCollection, PlanEviction, PlanReserveRecovery or PlanHeadroomRecovery.
 //
 // # Invariants
 //
 //   - A deletion has a Reason. A release that the Policy does not list is cache, not garbage.
 //   - A request deletes the lowest Priority first, nothing pinned, and nothing that it can spare.
 //   - A request that is refused, or that may still be refused, deletes no retained release.
-//   - No request deletes a release that its engine marks as a last copy.
+//   - No plan deletes a release with IsLastCopy. An engine sets that for each release with IsListed that fails its DeletionCheck.
 //   - A granted request leaves the reserve free, and the space that higher priorities need.
 package retention
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -28,6 +30,8 @@ const (
 	ClassExpired Class = iota + 1
 	// ClassCache may save a transfer, such as the pieces of an interrupted upload.
 	ClassCache
+	// ClassHistory is listed by the record, and kept while nothing needs its space.
+	ClassHistory
 	// ClassUpload is being published, and is not committed.
 	ClassUpload
 	// ClassRollback is retained for a rollback.
@@ -51,6 +55,10 @@ type Entry struct {
 	IsAwaited bool
 	// IgnoresDeadline exempts cache from Policy.CacheDeadline.
 	IgnoresDeadline bool
+	// IsListed is set if the record lists the release as retained in Channel.
+	IsListed bool
+	// IsSurplus lets a release of ClassHistory be deleted without a need for space.
+	IsSurplus bool
 	// HeadroomBytes must remain obtainable after the release's own request, for an earlier release that cannot reserve them yet.
 	HeadroomBytes int64
 	// AllowsHardLinks lets the release share inodes with others below an enabled SharingThreshold.
@@ -64,6 +72,8 @@ type Policy struct {
 	// CacheDeadline expires the cache that was last written before it. It is zero while a release
 	// has yet to find the cached pieces that it reuses.
 	CacheDeadline time.Time
+	// NextReleaseBytes is the space that releases of ClassHistory leave free, so that the next download needs no DeletionCheck.
+	NextReleaseBytes int64
 
 	// ranks has the indexes of the Entries with each ID or manifest digest, in ascending order. It may be nil.
 	ranks map[manifest.Digest][]int
@@ -99,8 +109,10 @@ func (p *Policy) iterateCandidates(digest manifest.Digest) iter.Seq2[int, Entry]
 type Priority struct {
 	Class Class
 	// Rank orders the releases of one class. The lowest is kept longest.
-	Rank                                      int
-	IsProvisional, IsAwaited, IgnoresDeadline bool
+	Rank                                                 int
+	IsProvisional, IsAwaited, IgnoresDeadline, IsSurplus bool
+	// IsListed is set if any entry of the release has it.
+	IsListed bool
 }
 
 // Compare returns a negative number if p is deleted before other.
@@ -128,10 +140,11 @@ func (p *Policy) findPriority(digest manifest.Digest, isMatch func(Entry) bool) 
 		if !isMatch(entry) {
 			continue
 		}
-		if entry.Class > best.Class {
-			best = Priority{entry.Class, rank, entry.IsProvisional, entry.IsAwaited, entry.IgnoresDeadline}
+		if best.IsListed = best.IsListed || entry.IsListed; entry.Class > best.Class {
+			best = Priority{entry.Class, rank, entry.IsProvisional, entry.IsAwaited, entry.IgnoresDeadline, entry.IsSurplus, best.IsListed}
 		} else if entry.Class == best.Class {
 			best.IsProvisional, best.IgnoresDeadline = best.IsProvisional && entry.IsProvisional, best.IgnoresDeadline || entry.IgnoresDeadline
+			best.IsSurplus = best.IsSurplus && entry.IsSurplus
 		}
 	}
 	if best.Class = cmp.Or(best.Class, ClassCache); best.Class == ClassPinned {
@@ -142,31 +155,26 @@ func (p *Policy) findPriority(digest manifest.Digest, isMatch func(Entry) bool) 
 
 // IsRetained reports whether the release with manifestDigest is kept for a rollback, whatever its highest class.
 func (p *Policy) IsRetained(manifestDigest manifest.Digest) bool {
-	return p != nil && slices.ContainsFunc(p.Entries, func(entry Entry) bool { return entry.retains(manifestDigest) })
-}
-
-func (e Entry) retains(manifestDigest manifest.Digest) bool {
-	return e.Class == ClassRollback && (e.ID == manifestDigest || e.ManifestDigest == manifestDigest)
-}
-
-// EvictionConsent permits an upload to delete retained releases, last copies included. The zero value permits none.
-type EvictionConsent struct {
-	IsGranted bool
-	// Channel is the only one whose releases the consent covers, unless it is empty.
-	Channel string
-}
-
-// CoversChannel reports whether c permits the deletion of the releases of channel.
-func (c EvictionConsent) CoversChannel(channel string) bool {
-	return c.IsGranted && (c.Channel == "" || c.Channel == channel)
-}
-
-// AllowsEviction reports whether consent covers every channel that keeps the release with manifestDigest for a rollback.
-func (p *Policy) AllowsEviction(manifestDigest manifest.Digest, consent EvictionConsent) bool {
-	return consent.IsGranted && p != nil && !slices.ContainsFunc(p.Entries, func(entry Entry) bool {
-		return entry.retains(manifestDigest) && !consent.CoversChannel(entry.Channel)
+	return p != nil && slices.ContainsFunc(p.Entries, func(entry Entry) bool {
+		return (entry.Class == ClassRollback || entry.IsListed) && (entry.ID == manifestDigest || entry.ManifestDigest == manifestDigest)
 	})
 }
+
+// IsListedOutside reports whether a channel other than channel lists the release with manifestDigest.
+func (p *Policy) IsListedOutside(manifestDigest manifest.Digest, channel string) bool {
+	for _, entry := range p.iterateCandidates(manifestDigest) {
+		if entry.IsListed && entry.ManifestDigest == manifestDigest && entry.Channel != channel {
+			return true
+		}
+	}
+	return false
+}
+
+// ErrCheckPending is wrapped by the error of a DeletionCheck that is likely to succeed later, so that no other release is deleted instead.
+var ErrCheckPending = errors.New("an origin is rereading its copy")
+
+// DeletionCheck returns nil if an origin keeps the listed release with manifestDigest, and otherwise says why the local copy must stay.
+type DeletionCheck func(ctx context.Context, manifestDigest manifest.Digest) error
 
 // AllowsHardLinks reports whether any entry of the release with the given ID does.
 func (p *Policy) AllowsHardLinks(id manifest.Digest) bool {
@@ -214,14 +222,20 @@ func (p *Policy) GetCacheDeadline() time.Time {
 	return p.CacheDeadline
 }
 
+// GetNextReleaseSpace returns zero for a nil Policy.
+func (p *Policy) GetNextReleaseSpace() Space {
+	return Space{Bytes: cmp.Or(p, &Policy{}).NextReleaseBytes}
+}
+
 // Reason says why a release is deleted.
 type Reason string
 
 // The reasons for a deletion.
 const (
-	ReasonExpired Reason = "it is no longer retained"
-	ReasonSpace   Reason = "another release needs its space"
-	ReasonReserve Reason = "less than the reserve is free"
+	ReasonExpired  Reason = "it is no longer retained"
+	ReasonSpace    Reason = "another release needs its space"
+	ReasonReserve  Reason = "less than the reserve is free"
+	ReasonHeadroom Reason = "the next release may need its space"
 )
 
 // Deletion describes a release that an engine has deleted.

@@ -14,15 +14,15 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// Collect deletes the releases that have expired under the policy, and cache while less than the
-// reserve is free, except what an open release still copies from or may take over.
+// Collect deletes the releases that have expired under the policy, cache while less than the reserve is free,
+// and history that leaves no room for the next release, except what an open release still copies from or may take over.
 func (s *Store) Collect(ctx context.Context) error {
 	if err := s.deletionSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.refreshSpaceReport(ctx)
 	defer s.deletionSlot.Release(1)
-	if err := errors.Join(s.emptyTrash(ctx), s.deleteExpiredReleases(ctx), s.recoverReserve(ctx)); err != nil {
+	if err := errors.Join(s.emptyTrash(ctx), s.deleteExpiredReleases(ctx), s.recoverReserve(ctx), s.recoverHeadroom(ctx)); err != nil {
 		return fmt.Errorf("collect releases: %w", newDiskError(err))
 	}
 	return nil
@@ -33,30 +33,46 @@ func (s *Store) deleteExpiredReleases(ctx context.Context) error {
 	if err != nil || len(usage.planCollection()) == 0 {
 		return err
 	}
-	if usage, err = s.measureUsage(ctx); err != nil {
-		return err
-	}
-	for _, index := range usage.planCollection() {
-		err = errors.Join(err, usage.deleteItem(ctx, index, retention.ReasonExpired))
-	}
-	return err
+	return s.executePlan(ctx, retention.ReasonExpired, (*diskUsage).planCollection)
 }
 
 func (s *Store) recoverReserve(ctx context.Context) error {
-	if !s.volume.ReadStatus().IsReserveUsed() {
+	if !s.volume.ReadStatus().IsReserveUsed() || !s.hasReleaseOfClass(retention.ClassCache, retention.ClassHistory) {
 		return nil
 	}
-	ids, err := s.ListReleases()
-	if !slices.ContainsFunc(ids, func(id manifest.Digest) bool { return s.getPriority(id).Class == retention.ClassCache }) {
-		return err
+	return s.executePlan(ctx, retention.ReasonReserve, func(u *diskUsage) []int {
+		return retention.PlanReserveRecovery(u.State, s.getPolicy().GetCacheDeadline())
+	})
+}
+
+func (s *Store) recoverHeadroom(ctx context.Context) error {
+	headroom := s.getPolicy().GetNextReleaseSpace()
+	if headroom.IsWithin(s.volume.ReadStatus().GetAvailable()) || !s.hasReleaseOfClass(retention.ClassHistory) {
+		return nil
 	}
+	return s.executePlan(ctx, retention.ReasonHeadroom, func(u *diskUsage) []int {
+		return retention.PlanHeadroomRecovery(u.State, s.getPolicy().GetCacheDeadline(), headroom)
+	})
+}
+
+func (s *Store) hasReleaseOfClass(classes ...retention.Class) bool {
+	ids, _ := s.ListReleases() // deleteExpiredReleases reports a failure.
+	return slices.ContainsFunc(ids, func(id manifest.Digest) bool { return slices.Contains(classes, s.getPriority(id).Class) })
+}
+
+// executePlan measures the disk, and deletes the items that plan returns. The caller holds deletionSlot.
+func (s *Store) executePlan(ctx context.Context, reason retention.Reason, plan func(*diskUsage) []int) error {
 	usage, err := s.measureUsage(ctx)
 	if err != nil {
 		return err
 	}
 	usage.markCachedSources()
-	for _, index := range retention.PlanReserveRecovery(usage.State, s.getPolicy().GetCacheDeadline()) {
-		err = errors.Join(err, usage.deleteItem(ctx, index, retention.ReasonReserve))
+	deleted, err := usage.planWithChecks(ctx, func() ([]int, error) { return plan(usage), nil })
+	if errors.Is(err, retention.ErrCheckPending) {
+		return nil // The next collection asks again.
+	}
+	for _, index := range deleted {
+		err = errors.Join(err, usage.deleteItem(ctx, index, reason))
 	}
 	return err
 }

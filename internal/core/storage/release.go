@@ -100,8 +100,6 @@ type Release struct {
 	reusedBytes  int64 // of extents whose pieces were held when they were last planned
 	damagedCount int64
 	reserved     retention.Space // the sum over files
-	// suspendedReservation replaces reserved during an eviction check.
-	suspendedReservation retention.Space
 	// extentsAwaitingHashes are stored extents of unknown pieces. The layout has the hashes of their bytes.
 	extentsAwaitingHashes *bitset.BitSet
 	// resumedExtents were in the index when the release was opened.

@@ -131,7 +131,7 @@ func (s *Store) hasSpaceForReservations(headroom retention.Space) bool {
 // make it fit. A release that is refused reserves nothing. The caller holds planMutex.
 func (r *Release) reserveSpace(ctx context.Context, files []int) error {
 	s := r.store
-	if r.measureReservations(files); r.getReservation() == (retention.Space{}) || s.hasSpaceForReservations(s.computeHeadroom(r.id)) {
+	if r.measureReservations(files); r.getReservation() == (retention.Space{}) || s.hasSpaceForReservations(s.getPolicy().GetHeadroom(r.id)) {
 		return nil
 	}
 	if err := s.deletionSlot.Acquire(ctx, 1); err != nil {
@@ -173,8 +173,6 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		return err
 	}
 	var attempted []deletable
-	checks := evictionChecks{}
-	defer checks.endEvictions()
 	for spare := s.measureSpareFiles(); ; {
 		usage, err := s.measureUsage(ctx)
 		if err != nil {
@@ -189,10 +187,7 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		if r.knownCount < len(r.manifest.Pieces) {
 			usage.Releases[requester].IsProvisional = true // Only the last hash shows how much space a draft needs.
 		}
-		deleted, err := checks.planEviction(ctx, r, usage, requester)
-		if errors.Is(err, errOutdatedUsage) {
-			continue
-		}
+		deleted, err := usage.planWithChecks(ctx, func() ([]int, error) { return usage.planEviction(requester) })
 		if err != nil {
 			return err
 		}
@@ -231,7 +226,7 @@ func (u *diskUsage) pinItems(pinned []deletable) {
 
 // planEviction keeps the cache from which an open release copies, unless a retained release would be deleted instead.
 func (u *diskUsage) planEviction(requester int) ([]int, error) {
-	if headroom := u.store.computeHeadroom(u.items[requester].id); headroom != (retention.Space{}) {
+	if headroom := u.store.getPolicy().GetHeadroom(u.items[requester].id); headroom != (retention.Space{}) {
 		state := u.State
 		state.Allocations = append(slices.Clip(state.Allocations), retention.Allocation{Owners: []int{requester}, Reserved: headroom})
 		if _, err := retention.PlanEviction(state, requester); err != nil {

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/retention"
-	"rackswarm/internal/format/manifest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,45 +22,6 @@ func TestReleaseThatBarelyFitsEvictsToKeepTheReserve(t *testing.T) {
 	require.Greater(t, getAvailableBytes(t, disk.directory), int64(modelSize+8*testPieceSize))
 	installRelease(t, disk.Store, next)
 	require.NoDirExists(t, disk.evictable.directory)
-}
-
-func TestEvictionCheckDelaysNoOtherRequest(t *testing.T) {
-	if !enterMountNamespace(t) {
-		return
-	}
-	disk, next, small := newSmallDisk(t, 2.5), newModelFixture(3), newFixture(content{"a.bin": generateBytes(9, testPieceSize)})
-	disk.setEntries(retention.Entry{ID: next.digest, Class: retention.ClassPinned}, retention.Entry{ID: small.digest, Class: retention.ClassPinned})
-	checkCount := 0
-	disk.SetEvictionCheck(func(ctx context.Context, _ manifest.Digest) (func(), error) {
-		checkCount++
-		ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-		defer cancel()
-		require.NoError(t, disk.Collect(ctx))
-		installRelease(t, disk.Store, small)
-		require.DirExists(t, disk.evictable.directory)
-		return func() { require.NoDirExists(t, disk.evictable.directory) }, nil
-	})
-	installRelease(t, disk.Store, next)
-	require.Equal(t, 1, checkCount)
-}
-
-func TestRequesterKeepsItsSpaceDuringAnEvictionCheck(t *testing.T) {
-	if !enterMountNamespace(t) {
-		return
-	}
-	for _, entry := range []retention.Entry{{Class: retention.ClassPinned}, {Class: retention.ClassUpload, IsProvisional: true}} {
-		disk := newSmallDisk(t, 2.5)
-		next, later := newFixture(content{"a.bin": generateBytes(8, modelSize*13/10)}), newFixture(content{"a.bin": generateBytes(9, modelSize*3/10)})
-		entry.ID = later.digest
-		disk.setEntries(retention.Entry{ID: next.digest, Class: retention.ClassPinned}, entry)
-		disk.SetEvictionCheck(func(ctx context.Context, _ manifest.Digest) (func(), error) {
-			_, err := disk.OpenRelease(ctx, later.digest, later.manifest, func() {})
-			require.ErrorIs(t, err, ErrDiskFull)
-			return func() {}, nil
-		})
-		installRelease(t, disk.Store, next)
-		require.NoDirExists(t, disk.evictable.directory)
-	}
 }
 
 func TestOpenUploadYieldsItsSpaceBeforeARollbackRelease(t *testing.T) {

@@ -131,7 +131,7 @@ type Store struct {
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.
 	deletionSlot  *semaphore.Weighted
 	reportedTrash map[string]bool
-	checkEviction EvictionCheck // or nil
+	checkDeletion retention.DeletionCheck // or nil
 
 	mutex    sync.Mutex
 	releases map[manifest.Digest]*Release // open, or being opened or closed

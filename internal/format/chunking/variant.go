@@ -113,3 +113,14 @@ func (t variantTree) openFile(ctx context.Context, file *sourceFile) (fileHandle
 	stored.path = cmp.Or(t.sourcePaths[file.path], file.path)
 	return t.fileTree.openFile(ctx, &stored)
 }
+
+// MeasureVariantFiles returns the size of the files that ListCommonPaths omits.
+func (l *Listing) MeasureVariantFiles() (sizeBytes int64) {
+	tree, _ := l.tree.(variantTree)
+	for _, file := range l.files {
+		if tree.sourcePaths[file.path] != "" {
+			sizeBytes += file.version.size
+		}
+	}
+	return sizeBytes
+}

@@ -26,6 +26,7 @@ const (
 	ActionClearHalt     Action = "clear-halt"
 	ActionRetryHook     Action = "retry-hook"
 	ActionRemoveChannel Action = "remove-channel"
+	ActionDeleteRelease Action = "delete-release"
 )
 
 // Channel is the state of one independent sequence of releases.
@@ -53,6 +54,10 @@ type Channel struct {
 	Publications []Publication
 	// Recent holds the last MaxRecentCount releases, newest first.
 	Recent []Release
+	// Retained has one release for each content that the origins keep, the last committed first. Read it with ListRetained.
+	Retained []Release
+	// RetainedCount is the argument of SelectRetained at a commit. It is zero until a command has set Retained.
+	RetainedCount int
 	// PastRollouts are in descending order of Release.Position.
 	PastRollouts []PastRollout
 	// Moves are those of all recoveries. The slice is immutable.
@@ -87,6 +92,7 @@ func (c Channel) clone() Channel {
 	c.Publications, c.HookRetrySelectors = slices.Clone(c.Publications), slices.Clone(c.HookRetrySelectors)
 	c.PastRollouts, c.EarlierHookRetries = slices.Clone(c.PastRollouts), slices.Clone(c.EarlierHookRetries)
 	c.ReplacedRollback, c.Reselections = clonePointer(c.ReplacedRollback), slices.Clone(c.Reselections)
+	c.Retained = slices.Clone(c.Retained)
 	c.EarlierCanaries = slices.Clone(c.EarlierCanaries) // their selectors are immutable
 	for index := range c.Publications {
 		c.Publications[index].Upload = clonePointer(c.Publications[index].Upload)
@@ -115,6 +121,8 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 		RehashPosition:      EncodePosition(channel.RehashPosition),
 		RehashSelectors:     encodeSelectors(channel.RehashSelectors),
 		Moves:               encodeMoves(channel.Moves),
+		Retained:            encodeRetained(channel.Retained),
+		RetainedCount:       uint32(channel.RetainedCount),
 	}
 	for _, publication := range channel.Publications {
 		list := &message.Publications
@@ -164,6 +172,8 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 		RehashPosition:      DecodePosition(message.GetRehashPosition()),
 		RehashSelectors:     decodeSelectors(message.GetRehashSelectors()),
 		Moves:               decodeMoves(message.GetMoves()),
+		Retained:            decodeRetained(message.GetRetained(), decodeRelease),
+		RetainedCount:       int(message.GetRetainedCount()),
 	}
 	for index, publication := range slices.Concat(message.GetInterruptedPublications(), message.GetPublications()) {
 		channel.Publications = append(channel.Publications, Publication{
@@ -222,7 +232,7 @@ func (c Channel) validate(recordPosition Position) error {
 		return fmt.Errorf("cleared halt %s is above its record's position %s", c.HaltClearedPosition, recordPosition)
 	}
 	problems := []error{
-		c.Active.validate(recordPosition), c.Staged.validate(recordPosition), c.ReplacedRollback.validate(recordPosition),
+		c.validateRetained(recordPosition), c.Active.validate(recordPosition), c.Staged.validate(recordPosition), c.ReplacedRollback.validate(recordPosition),
 		validateEarlierCanaries(c.EarlierCanaries, recordPosition), c.Plan.validate(recordPosition), validateReselections(c.Reselections, recordPosition),
 		validatePastRollouts(c.PastRollouts, recordPosition), validateHookRetries(c.EarlierHookRetries, recordPosition), validateMoves(c.Moves, recordPosition),
 	}

@@ -48,21 +48,18 @@ func SubtractNames(names, excluded []string) (remaining []string) {
 	return remaining
 }
 
-// listRemovedNames omits the RemovedNames that s has inherited from its parent.
+// listRemovedNames returns the names that the action of s concerns, and none that s has inherited from its parent.
 func (s State) listRemovedNames() []string {
-	if s.Action != ActionRemoveNode {
-		return nil
-	}
-	return s.RemovedNames
+	return map[Action][]string{ActionRemoveNode: s.RemovedNames, ActionDeleteRelease: s.DeletedNames}[s.Action]
 }
 
 func validateRemovedNames(names []string) error {
 	if len(names) > MaxRemovedCount {
-		return fmt.Errorf("%d removed nodes exceed the limit of %d", len(names), MaxRemovedCount)
+		return fmt.Errorf("%d removed names exceed the limit of %d", len(names), MaxRemovedCount)
 	}
 	var problems []error
 	for _, name := range names {
-		problems = append(problems, validateText("name of a removed node", name))
+		problems = append(problems, validateText("removed name", name))
 	}
 	return errors.Join(problems...)
 }

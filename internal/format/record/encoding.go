@@ -105,6 +105,9 @@ func decodeState(message *recordpb.State) (State, error) {
 		Lineage:            decodeLineage(message.GetLineage()),
 		RevocationList:     message.GetRevocationList(),
 	}
+	if state.Action == ActionDeleteRelease {
+		state.RemovedNames, state.DeletedNames = nil, state.RemovedNames
+	}
 	parentDigest := message.GetParentDigest()
 	if len(parentDigest) != 0 && len(parentDigest) != len(Digest{}) {
 		return State{}, fmt.Errorf("parent digest has %d bytes, expected %d", len(parentDigest), len(Digest{}))

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// listCommittedReleases returns copies of Recent, the releases of PastRollouts, and Active.
+// listCommittedReleases returns copies of Recent, Retained, the releases of PastRollouts, and Active.
 func (c Channel) listCommittedReleases() []Release {
-	releases := slices.Clone(c.Recent)
+	releases := slices.Concat(c.Recent, c.Retained)
 	for _, past := range c.PastRollouts {
 		releases = append(releases, past.Release)
 	}
@@ -17,7 +17,7 @@ func (c Channel) listCommittedReleases() []Release {
 	return releases
 }
 
-// FindCommittedRelease returns a copy of the release called name from Recent, PastRollouts or Active, or nil.
+// FindCommittedRelease returns a copy of the release called name from Recent, Retained, PastRollouts or Active, or nil.
 func (c Channel) FindCommittedRelease(name string) *Release {
 	for _, release := range c.listCommittedReleases() {
 		if release.Name == name {

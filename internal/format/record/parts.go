@@ -48,15 +48,21 @@ func encodePart(key string, content []byte) []byte {
 	return slices.Concat([]byte(key+partKeyTerminator), content)
 }
 
-// encodeChannelPart replaces each release of a past rollout that is also a recent one by a reference.
+// encodeChannelPart replaces each past or retained release that is also a recent one by a reference.
 func encodeChannelPart(channel *recordpb.Channel) ([]byte, error) {
-	for _, past := range channel.GetPastRollouts() {
+	replaceByIndex := func(release **recordpb.Release, recentIndex **uint32) {
 		isSame := func(recent *recordpb.Release) bool {
-			return recent.GetName() == past.GetRelease().GetName() && proto.Equal(recent, past.GetRelease())
+			return recent.GetName() == (*release).GetName() && proto.Equal(recent, *release)
 		}
 		if index := slices.IndexFunc(channel.GetRecent(), isSame); index >= 0 {
-			past.Release, past.RecentIndex = nil, new(uint32(index))
+			*release, *recentIndex = nil, new(uint32(index))
 		}
+	}
+	for _, past := range channel.GetPastRollouts() {
+		replaceByIndex(&past.Release, &past.RecentIndex)
+	}
+	for _, retained := range channel.GetRetained() {
+		replaceByIndex(&retained.Release, &retained.RecentIndex)
 	}
 	return proto.MarshalOptions{Deterministic: true}.MarshalAppend(encodePart(channelKeyPrefix+channel.GetName(), nil), channel)
 }
@@ -69,14 +75,27 @@ func decodeChannelPart(name string, content []byte) (*Channel, error) {
 	if message.GetName() != name {
 		return nil, fmt.Errorf("the part of channel %.100q holds channel %.100q", name, message.GetName())
 	}
+	var indexErr error
+	resolveIndex := func(release **recordpb.Release, recentIndex *uint32) {
+		switch {
+		case recentIndex == nil:
+		case int64(*recentIndex) < int64(len(message.GetRecent())):
+			*release = message.GetRecent()[*recentIndex]
+		default:
+			indexErr = fmt.Errorf("channel %.100q has no recent release with index %d", name, *recentIndex)
+		}
+	}
 	for _, past := range message.GetPastRollouts() {
-		if past.RecentIndex == nil {
-			continue
-		}
-		if int64(past.GetRecentIndex()) >= int64(len(message.GetRecent())) {
-			return nil, fmt.Errorf("channel %.100q has no recent release with index %d", name, past.GetRecentIndex())
-		}
-		past.Release = message.GetRecent()[past.GetRecentIndex()]
+		resolveIndex(&past.Release, past.RecentIndex)
+	}
+	if len(message.GetRetained()) > maxRetainedLength {
+		return nil, fmt.Errorf("channel %.100q has %d retained releases, expected at most %d", name, len(message.GetRetained()), maxRetainedLength)
+	}
+	for _, retained := range message.GetRetained() {
+		resolveIndex(&retained.Release, retained.RecentIndex)
+	}
+	if indexErr != nil {
+		return nil, indexErr
 	}
 	channel, err := decodeChannel(&message)
 	return &channel, err

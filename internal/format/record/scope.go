@@ -29,7 +29,7 @@ var ErrOutOfScope = errors.New("publisher credentials do not permit this")
 // publisherActions are the actions that a publisher may sign.
 var publisherActions = []Action{
 	ActionReserve, ActionRenew, ActionWithdraw, ActionUpload, ActionStage, ActionPublish,
-	ActionActivate, ActionDeploy, ActionRollback, ActionClearHalt, ActionRetryHook, ActionConfirm,
+	ActionActivate, ActionDeploy, ActionRollback, ActionClearHalt, ActionRetryHook, ActionDeleteRelease, ActionConfirm,
 }
 
 // provenance names the record from which each part of a state stems.

@@ -138,6 +138,9 @@ func (c Channel) listKnownReleases() []*Release {
 	for index := range c.Recent {
 		releases = append(releases, &c.Recent[index])
 	}
+	for index := range c.Retained {
+		releases = append(releases, &c.Retained[index])
+	}
 	for index := range c.Reselections {
 		releases = append(releases, &c.Reselections[index])
 	}

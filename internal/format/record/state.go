@@ -62,8 +62,9 @@ type State struct {
 	ActionChannel string    // the channel that Action concerns; empty if it concerns the fleet
 	Operator      string    // who ran the command
 	CreatedAt     time.Time // informational, in milliseconds
-	// RemovedNames are the nodes of ActionRemoveNode. They are informational, and no other action encodes them.
-	RemovedNames []string
+	// RemovedNames are the nodes of ActionRemoveNode, and DeletedNames the releases of ActionDeleteRelease.
+	// They are informational, and no other action encodes them.
+	RemovedNames, DeletedNames []string
 
 	Channels map[string]Channel // by name
 	Names    NameTable
@@ -108,7 +109,7 @@ func (s State) Clone() State {
 		channels[name] = channel.clone()
 	}
 	s.Channels, s.Names, s.RevocationList = channels, slices.Clone(s.Names), slices.Clone(s.RevocationList)
-	s.RemovedNames = slices.Clone(s.RemovedNames)
+	s.RemovedNames, s.DeletedNames = slices.Clone(s.RemovedNames), slices.Clone(s.DeletedNames)
 	s.Trackers.Addresses, s.CordonedNames = slices.Clone(s.Trackers.Addresses), slices.Clone(s.CordonedNames)
 	return s
 }

@@ -74,7 +74,7 @@ func (s State) validateFleet() error {
 		validateCordons(s.CordonedNames),
 		s.Voters.validate(),
 		s.PreviousVoters.validate(),
-		validateRemovedNames(s.RemovedNames),
+		validateRemovedNames(s.RemovedNames), validateRemovedNames(s.DeletedNames),
 	}
 	if s.FleetName != "" {
 		problems = append(problems, ValidateFleetName(s.FleetName))

@@ -446,8 +446,10 @@ type HoldersRequest struct {
 	ManifestDigest []byte                 `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// The answer instead names one server that is downloading the release, if any is.
 	FindsDownloader bool `protobuf:"varint,3,opt,name=finds_downloader,json=findsDownloader,proto3" json:"finds_downloader,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Selects the origins that are reachable and ready, instead of the servers of channel.
+	SelectsOrigins bool `protobuf:"varint,4,opt,name=selects_origins,json=selectsOrigins,proto3" json:"selects_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HoldersRequest) Reset() {
@@ -497,6 +499,13 @@ func (x *HoldersRequest) GetManifestDigest() []byte {
 func (x *HoldersRequest) GetFindsDownloader() bool {
 	if x != nil {
 		return x.FindsDownloader
+	}
+	return false
+}
+
+func (x *HoldersRequest) GetSelectsOrigins() bool {
+	if x != nil {
+		return x.SelectsOrigins
 	}
 	return false
 }
@@ -813,11 +822,12 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
 	"\fProbeRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"~\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa7\x01\n" +
 	"\x0eHoldersRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12)\n" +
-	"\x10finds_downloader\x18\x03 \x01(\bR\x0ffindsDownloader\"(\n" +
+	"\x10finds_downloader\x18\x03 \x01(\bR\x0ffindsDownloader\x12'\n" +
+	"\x0fselects_origins\x18\x04 \x01(\bR\x0eselectsOrigins\"(\n" +
 	"\aHolders\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x01 \x03(\tR\tnodeNames\"\xdd\x02\n" +

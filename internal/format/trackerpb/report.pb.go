@@ -49,6 +49,8 @@ type Details struct {
 	ChannelPatterns []string `protobuf:"bytes,60,rep,name=channel_patterns,json=channelPatterns,proto3" json:"channel_patterns,omitempty"`
 	// Equal for the nodes in one network namespace of one running kernel. Zero if it is unknown.
 	MachineId uint64 `protobuf:"fixed64,120,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// An origin's --retain-releases, or 0 without that flag.
+	RetainedCount uint32 `protobuf:"varint,140,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	// Only a report from a version 1 tracker.pb has these instead of channels. v1_state is never empty in one.
 	V1State          string             `protobuf:"bytes,1,opt,name=v1_state,json=v1State,proto3" json:"v1_state,omitempty"`
 	V1TargetRelease  string             `protobuf:"bytes,6,opt,name=v1_target_release,json=v1TargetRelease,proto3" json:"v1_target_release,omitempty"`
@@ -190,6 +192,13 @@ func (x *Details) GetChannelPatterns() []string {
 func (x *Details) GetMachineId() uint64 {
 	if x != nil {
 		return x.MachineId
+	}
+	return 0
+}
+
+func (x *Details) GetRetainedCount() uint32 {
+	if x != nil {
+		return x.RetainedCount
 	}
 	return 0
 }
@@ -1010,7 +1019,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xbe\a\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xe6\a\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -1028,7 +1037,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x15is_certificate_shared\x18\x19 \x01(\bR\x13isCertificateShared\x12)\n" +
 	"\x10channel_patterns\x18< \x03(\tR\x0fchannelPatterns\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18x \x01(\x06R\tmachineId\x12\x19\n" +
+	"machine_id\x18x \x01(\x06R\tmachineId\x12&\n" +
+	"\x0eretained_count\x18\x8c\x01 \x01(\rR\rretainedCount\x12\x19\n" +
 	"\bv1_state\x18\x01 \x01(\tR\av1State\x12*\n" +
 	"\x11v1_target_release\x18\x06 \x01(\tR\x0fv1TargetRelease\x12*\n" +
 	"\x11v1_active_release\x18\a \x01(\tR\x0fv1ActiveRelease\x12K\n" +

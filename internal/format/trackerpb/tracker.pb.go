@@ -1101,10 +1101,9 @@ type Reread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Empty to cancel the earlier Reread with id.
-	ManifestDigest   []byte `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	LeaseRequesterId uint64 `protobuf:"fixed64,3,opt,name=lease_requester_id,json=leaseRequesterId,proto3" json:"lease_requester_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	ManifestDigest []byte `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reread) Reset() {
@@ -1149,13 +1148,6 @@ func (x *Reread) GetManifestDigest() []byte {
 		return x.ManifestDigest
 	}
 	return nil
-}
-
-func (x *Reread) GetLeaseRequesterId() uint64 {
-	if x != nil {
-		return x.LeaseRequesterId
-	}
-	return 0
 }
 
 type RereadResult struct {
@@ -1780,11 +1772,10 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x15compressed_membership\x18F \x01(\fR\x14compressedMembership\x12\x18\n" +
 	"\arefusal\x18G \x01(\tR\arefusal\x126\n" +
 	"\arereads\x18a \x03(\v2\x1c.rackswarm.tracker.v1.RereadR\arereads\x12/\n" +
-	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\"o\n" +
+	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\"A\n" +
 	"\x06Reread\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12,\n" +
-	"\x12lease_requester_id\x18\x03 \x01(\x06R\x10leaseRequesterId\"Q\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"Q\n" +
 	"\fRereadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tis_intact\x18\x02 \x01(\bR\bisIntact\x12\x14\n" +

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -114,7 +115,7 @@ func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
 	isRestored := (n.gossip.continuity.HasStartedStale || n.gossip.continuity.HasStartedEmpty) && !a.wasSubscribed[channel]
 	s.activator, err = activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), Self: config.Self, Channel: channel, LinkedID: linkedID,
-		IsRestored: isRestored, RetainedCount: config.RetainedReleaseCount,
+		IsRestored: isRestored, RetainedCount: cmp.Or(config.RetainedReleaseCount, defaultRetainedCount),
 		Hook: a.subscriptions.getHook(channel), MaxReloadPercent: config.MaxReloadPercent, MaxFailureCount: config.MaxHookFailures,
 		Server: s, OnChange: a.onChange, FlushReport: n.session.FlushStatus, Logger: logger,
 		OnHookEnd: n.gossip.continuity.RenewRestoreToken, // so that a backup from during the hook does not look like a crash

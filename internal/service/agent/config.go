@@ -31,7 +31,7 @@ type Config struct {
 	IsCompressionDisabled bool
 	SharingThreshold      retention.SharingThreshold
 
-	// RetainedReleaseCount is the number of releases to keep in each channel.
+	// RetainedReleaseCount limits the releases that the node keeps in each channel. If it is zero, it keeps those that the record lists.
 	RetainedReleaseCount int
 	// ReserveBytes is the free space that releases leave to other programs; zero selects the default.
 	ReserveBytes int64
@@ -44,3 +44,6 @@ type Config struct {
 	MaxReloadPercent int
 	MaxHookFailures  int
 }
+
+// defaultRetainedCount makes a server rank the active and the previous release above the others that the record lists.
+const defaultRetainedCount = 2

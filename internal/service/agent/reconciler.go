@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
+	"rackswarm/internal/service/trackerclient"
 )
 
 // basePinDuration is how long a server that has a release keeps its delta base, for the deltas of slower peers.
@@ -37,7 +38,7 @@ func newReconciler(n *node) *reconciler {
 	config.Engine, config.FollowsChannel, config.BasePinDuration = engine, subscribed.hasChannel, basePinDuration
 	config.Labels = &n.config.Self.Labels
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
-	// With an unusable disk, the holdings stay listed: an origin may still refill from them, but evicts nothing on their word.
+	// With an unusable disk, the holdings stay listed: an origin may still refill from them.
 	config.VerifyStored = func(ctx context.Context, manifestDigest manifest.Digest) bool {
 		return !n.hasUnusableDisk() && n.store.VerifyStored(ctx, manifestDigest)
 	}
@@ -48,8 +49,11 @@ func newReconciler(n *node) *reconciler {
 		return n.store.ListStoredPieces(manifestDigest)
 	}
 	config.ListUnchecked = n.store.ListUnchecked
+	config.ListOriginHolders = func(ctx context.Context, manifestDigest manifest.Digest) ([]string, error) {
+		return trackerclient.NewClient(n.session.ListTrackerAddresses(), n.dialer).ListOriginHolders(ctx, manifestDigest)
+	}
 	replicas := replica.NewSet(config)
-	n.store.SetEvictionCheck(replicas.ConfirmEviction)
+	n.store.SetDeletionCheck(replicas.CheckDeletion)
 	n.session.SetRereadFunc(replicas.RereadCopy)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)

@@ -21,8 +21,10 @@ type pieceEngine struct {
 	*piecestore.Store
 
 	onComplete func(manifest.Digest)
-	hasPolicy  chan struct{}          // closed by the first SetPolicy
-	refill     atomic.Pointer[refill] // nil unless one is running
+	// explainShortage is that of the Origin.
+	explainShortage func(error) error
+	hasPolicy       chan struct{}          // closed by the first SetPolicy
+	refill          atomic.Pointer[refill] // nil unless one is running
 
 	mutex   sync.Mutex
 	policy  *retention.Policy // without the entries of uploads
@@ -83,7 +85,7 @@ func (e *pieceEngine) updatePolicy(update func()) {
 	}
 	var entries []retention.Entry
 	for _, listed := range e.uploads {
-		entries = append(entries, listed.listPolicyEntries(e.uploads)...)
+		entries = append(entries, listed.listPolicyEntries()...)
 	}
 	e.Store.SetPolicy(retention.Policy{Entries: append(entries, e.policy.Entries...), CacheDeadline: e.policy.CacheDeadline})
 }
@@ -114,6 +116,7 @@ type viewPieces struct {
 
 func (p *viewPieces) WritePiece(piece manifest.VerifiedPiece) error {
 	if err := p.View.WritePiece(piece); err != nil {
+		err = p.engine.explainShortage(err)
 		p.writeError.Store(&err)
 		p.onChange()
 		return err

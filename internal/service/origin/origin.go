@@ -1,5 +1,5 @@
 // Package origin is the role that accepts uploads and seeds the swarm. It holds the
-// releases of every channel in a piece store, retains older ones for rollbacks, refills
+// releases of every channel in a piece store, keeps those that the record lists, refills
 // what it lacks from the fleet, and never activates.
 //
 // # Invariants
@@ -17,7 +17,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
+	"math"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -60,20 +60,13 @@ type Config struct {
 
 // Origin is safe for concurrent use.
 type Origin struct {
-	config   Config
-	engine   *pieceEngine
-	replicas *replica.Set
-	plan     atomic.Pointer[replica.Plan]
-	// deletions is notified after each deletion from the store.
-	deletions  wakeup.Signal
-	shortages  shortageTable
+	config     Config
+	engine     *pieceEngine
+	replicas   *replica.Set
+	plan       atomic.Pointer[replica.Plan]
 	superseded supersededTable
-	// consentKeys has the computeConsentKey of the holdings that were evicted with an operator's consent, until their refill.
-	consentKeys sync.Map
-	consentFile consentFile
 	// deletedDigests has the manifest digests of the retained releases that this process has deleted, until their refill.
 	deletedDigests sync.Map
-	requesterID    uint64                // of the origin's leases
 	backlog        atomic.Pointer[error] // the result of CheckBacklog
 
 	opened     chan struct{}          // closed once the engine has its store
@@ -85,8 +78,8 @@ func New(config Config) *Origin {
 	engine := &pieceEngine{onComplete: config.Deltas.IndexRelease, hasPolicy: make(chan struct{})}
 	config.Engine, config.FindRetained = engine, engine.findRetained
 	config.VerifyStored, config.ForwardReread, config.ListStoredPieces = engine.verifyStored, config.forwardReread, engine.listStoredPieces
-	o := &Origin{engine: engine, opened: make(chan struct{}), deletions: wakeup.NewSignal(), requesterID: rand.Uint64()}
-	config.IsEvictedWithConsent, config.ExpectsRefill = o.isEvictedWithConsent, o.expectsRefill
+	o := &Origin{engine: engine, opened: make(chan struct{})}
+	config.IsOrigin, engine.explainShortage = true, o.explainShortage
 	o.config, o.replicas = config, replica.NewSet(config.Config)
 	o.plan.Store(&replica.Plan{})
 	o.backlog.Store(&errBacklogUnknown)
@@ -105,15 +98,12 @@ func (o *Origin) Register(server *transport.Server, routes *http.ServeMux) {
 
 // Run follows the newest record until ctx ends, and returns after every goroutine has exited.
 func (o *Origin) Run(ctx context.Context) (err error) {
-	o.loadConsents()
 	options := o.config.StoreOptions
-	options.BeginConsentedEviction = o.beginConsentedEviction
-	options.ListReplicated = func() []manifest.Digest { return o.listReplicated(ctx) }
-	options.ConfirmReplicated = func(digest manifest.Digest) func() { return o.confirmReplicated(ctx, digest) }
+	options.CheckDeletion = o.replicas.CheckDeletion
 	options.OnDeletion = func(deletion retention.Deletion) {
 		o.deletedDigests.Store(deletion.ID, true)
 		o.replicas.MarkDeleted(deletion.ID)
-		if o.deletions.Notify(); o.config.StoreOptions.OnDeletion != nil {
+		if o.config.StoreOptions.OnDeletion != nil {
 			o.config.StoreOptions.OnDeletion(deletion)
 		}
 	}
@@ -125,9 +115,7 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 		var maintenance sync.WaitGroup
 		maintenance.Go(func() { o.engine.Run(ctx, o.config.ScrubBytesPerSecond) })
 		maintenance.Go(func() { o.runRefills(ctx) })
-		maintenance.Go(func() { o.runLeases(ctx) })
 		maintenance.Go(func() { o.runDemandQueries(ctx) })
-		maintenance.Go(func() { o.runConsentSaves(ctx) })
 		maintenance.Go(func() { o.waitForBacklog(ctx) })
 		o.replicas.Run(ctx, o.reconcile)
 		maintenance.Wait()
@@ -150,51 +138,17 @@ func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 	// A copy counts for a publication only once it is reread, even if the origin held the content before.
 	needs.Pending, needs.RunsElsewhere = channel.Active, true
 	needs.Superseded = o.superseded.updateChannel(needs.Name, channel, time.Now())
-	for index := range channel.EarlierCanaries {
-		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(&channel.EarlierCanaries[index].Release)...)
+	for _, pinned := range channel.ListPinned() {
+		if pinned != channel.Active && pinned != channel.Staged {
+			needs.RunningIDs = append(needs.RunningIDs, listContentIDs(pinned)...)
+		}
 	}
-	if plan := channel.GetPlan(); plan != nil && plan.Fallback != nil {
-		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(plan.Fallback)...)
+	for _, release := range channel.SelectRetained(cmp.Or(o.config.RetainedReleaseCount, math.MaxInt32)) {
+		needs.RetainedIDs = append(needs.RetainedIDs, listContentIDs(&release)...)
 	}
-	needs.RetainedIDs, needs.RetainedRanks = listRetainedIDs(state, needs.Name, o.replicas.ListNewest(needs.Name), o.config.RetainedReleaseCount)
 	if running := o.engine.refill.Load(); running != nil && slices.Contains(needs.RetainedIDs, running.GetID()) && o.allowsRefillOf(state, &running.Release) {
 		needs.Refill = &running.Release
 	}
-}
-
-// listRetainedIDs returns the IDs of addLastGood, and their replica.Channel.RetainedRanks. Releases with the same content have one rank.
-func listRetainedIDs(state record.State, channelName string, newest []record.Release, retainedCount int) (ids []manifest.Digest, ranks []int) {
-	ranksByDigest := map[manifest.Digest]int{}
-	for _, content := range addLastGood(state, channelName, newest, retainedCount) {
-		digest := content.JoinVariants().ManifestDigest
-		if _, isRanked := ranksByDigest[digest]; !isRanked {
-			ranksByDigest[digest] = len(ranksByDigest)
-		}
-		ids, ranks = append(ids, content.GetID()), append(ranks, ranksByDigest[digest])
-	}
-	return ids, ranks
-}
-
-// addLastGood returns newest, which is the result of replica.Set.ListNewest, with the last good release. Failed and
-// discarded releases do not displace that, unless retainedCount keeps none for a rollback.
-func addLastGood(state record.State, channelName string, newest []record.Release, retainedCount int) []record.Release {
-	pastRollouts := state.GetChannel(channelName).PastRollouts
-	goodIndex := slices.IndexFunc(pastRollouts, func(past record.PastRollout) bool { return past.IsGood })
-	if goodIndex < 0 || retainedCount <= 1 {
-		return newest
-	}
-	var missing []record.Release
-	for _, content := range record.ListContents(&pastRollouts[goodIndex].Release) {
-		if !slices.ContainsFunc(newest, func(release record.Release) bool { return release.GetID() == content.GetID() }) {
-			missing = append(missing, *content)
-		}
-	}
-	if len(missing) == 0 {
-		return newest
-	}
-	markers := state.Names.IndexDiscardMarkers()
-	selected := slices.DeleteFunc(slices.Clone(newest), func(release record.Release) bool { return markers.IsDiscarded(channelName, &release) })
-	return slices.Concat(newest[:len(selected)], missing, newest[len(selected):])
 }
 
 func listContentIDs(release *record.Release) (ids []manifest.Digest) {
@@ -211,9 +165,14 @@ func listChannels(state record.State) (channels []replica.Channel) {
 	return channels
 }
 
-// ListRetainedReleases returns the releases of channel that the origin keeps while they fit.
-func (o *Origin) ListRetainedReleases(channel string) []record.Release {
-	return o.replicas.ListNewest(channel)
+// ListRetainedReleases implements upload.Backend.
+func (o *Origin) ListRetainedReleases(channel string) (releases []record.Release) {
+	for _, holding := range o.plan.Load().ListRetained() {
+		if holding.Channel == channel {
+			releases = append(releases, holding.Release)
+		}
+	}
+	return releases
 }
 
 // CheckHealth returns why the origin cannot use its store, or nil. It never blocks.
@@ -244,6 +203,7 @@ func (o *Origin) WaitReady(ctx context.Context) error {
 
 // FillReport sets the fields of report that depend on the role. It never waits for the disk.
 func (o *Origin) FillReport(report *fleetstatus.Report) {
+	report.RetainedCount = o.config.RetainedReleaseCount
 	if err := o.CheckHealth(); err != nil {
 		report.IsReady, report.Reason = false, err.Error()
 	}

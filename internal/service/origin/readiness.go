@@ -50,17 +50,14 @@ func (o *Origin) findBacklog(ctx context.Context) (awaitedDigest manifest.Digest
 	if running := o.engine.refill.Load(); running != nil && !o.isComplete(running.ManifestDigest) {
 		return running.ManifestDigest, errors.New(running.describeProgress())
 	}
-	holdings, failures := o.surveyPeersWithErrors(ctx, true)
-	// The first pass may have begun before the adoption, and the third has stored the plan of the second.
-	o.adoptHoldings(holdings)
-	for range 3 {
-		o.replicas.WaitForApply(ctx)
-	}
 	plan := o.plan.Load()
-	missing := slices.DeleteFunc(plan.ListRetained(), func(retained replica.Holding) bool { return o.isComplete(retained.ManifestDigest) })
+	missing := slices.DeleteFunc(plan.ListRetained(), func(retained replica.Holding) bool {
+		return !retained.IsLasting || o.isComplete(retained.ManifestDigest)
+	})
 	if len(missing) == 0 {
 		return manifest.Digest{}, nil
 	}
+	holdings, failures := o.surveyPeersWithErrors(ctx, true)
 	serverHoldings, serverFailures := o.surveyPeersWithErrors(ctx, false)
 	holdings = append(holdings, serverHoldings...)
 	// A large fleet always has a server that is down, so only one that is starting, or has last reported the release, delays readiness.

@@ -33,8 +33,6 @@ type refill struct {
 	encodedManifest []byte
 	// remainingCount releases that peers hold have yet to be tried, with this one.
 	remainingCount int
-	// prioritizedDigests are the blockingDigests by which the releases were ordered.
-	prioritizedDigests []manifest.Digest
 }
 
 func (r *refill) describeProgress() string {
@@ -51,13 +49,11 @@ func (o *Origin) runRefills(ctx context.Context) {
 			continue
 		}
 		missing := slices.DeleteFunc(o.listMissingReleases(), func(release replica.Holding) bool { return !o.allowsRefillOf(plan.State, &release.Release) })
-		if len(missing) == 0 && !allowsRefill(plan.State) {
+		if len(missing) == 0 {
 			surveyedDigests = nil
 			continue
 		}
-		blockingDigests := o.replicas.ListBlocking()
-		missing = orderRefills(missing, blockingDigests)
-		missingDigests := slices.Clone(blockingDigests) // A change of those also ends the delay.
+		var missingDigests []manifest.Digest
 		for index := range missing {
 			missingDigests = append(missingDigests, missing[index].ManifestDigest)
 		}
@@ -66,28 +62,9 @@ func (o *Origin) runRefills(ctx context.Context) {
 		} else if time.Since(surveyTime) < delay {
 			continue
 		}
-		o.refillReleases(ctx, missing, blockingDigests)
+		o.refillReleases(ctx, missing)
 		surveyTime, surveyedDigests, delay = time.Now(), missingDigests, min(2*delay, maxSurveyDelay)
 	}
-}
-
-// orderRefills returns missing with the releases of blockingDigests first.
-func orderRefills(missing []replica.Holding, blockingDigests []manifest.Digest) []replica.Holding {
-	var blocking, others []replica.Holding
-	for _, release := range missing {
-		if slices.Contains(blockingDigests, release.ManifestDigest) {
-			blocking = append(blocking, release)
-		} else {
-			others = append(others, release)
-		}
-	}
-	return append(blocking, others...)
-}
-
-// isPreempted reports whether r must yield to one of blockingDigests. It yields to none that has had its turn, and may not fit.
-func (r *refill) isPreempted(blockingDigests []manifest.Digest) bool {
-	return !slices.Contains(blockingDigests, r.ManifestDigest) &&
-		slices.ContainsFunc(blockingDigests, func(digest manifest.Digest) bool { return !slices.Contains(r.prioritizedDigests, digest) })
 }
 
 // allowsRefill reports false during a pause, and during a publication, which may need the space and the link.
@@ -96,9 +73,9 @@ func allowsRefill(state record.State) bool {
 }
 
 // allowsRefillOf is allowsRefill with two exceptions: the repair of a release that was complete,
-// and a release whose last copy keeps a server from downloading a committed one.
+// and during a publication a release that a server keeps only as a last copy.
 func (o *Origin) allowsRefillOf(state record.State, release *record.Release) bool {
-	if allowsRefill(state) || slices.Contains(o.replicas.ListBlocking(), release.ManifestDigest) {
+	if allowsRefill(state) || !state.Limits.IsPaused && o.replicas.IsDemanded(release.ManifestDigest) {
 		return true
 	}
 	_, wasDeleted := o.deletedDigests.Load(release.ManifestDigest)
@@ -114,6 +91,9 @@ func (o *Origin) listMissingReleases() []replica.Holding {
 		}
 	}
 	return slices.DeleteFunc(plan.ListRetained(), func(retained replica.Holding) bool {
+		if !retained.IsLasting {
+			return true
+		}
 		wasSkipped := isSkipped[retained.ManifestDigest]
 		isSkipped[retained.ManifestDigest] = true
 		return wasSkipped || o.isComplete(retained.ManifestDigest)
@@ -125,15 +105,10 @@ func (o *Origin) isComplete(manifestDigest manifest.Digest) bool {
 	return view != nil && view.GetProgress().IsDurable()
 }
 
-// refillReleases learns of older releases from the other origins, and downloads those of missing that a peer holds.
-func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding, prioritizedDigests []manifest.Digest) {
-	holdings := o.surveyPeers(ctx, true)
-	o.adoptHoldings(holdings)
-	if len(missing) == 0 {
-		return
-	}
+// refillReleases downloads those of missing that a peer holds.
+func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding) {
 	holderAddresses := map[manifest.Digest][]string{} // by ID, which names the swarm
-	for _, holding := range slices.Concat(holdings, o.surveyPeers(ctx, false)) {
+	for _, holding := range slices.Concat(o.surveyPeers(ctx, true), o.surveyPeers(ctx, false)) {
 		if holding.IsComplete {
 			holderAddresses[holding.GetID()] = append(holderAddresses[holding.GetID()], holding.peer.Address)
 		}
@@ -144,25 +119,11 @@ func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding, 
 		if ctx.Err() != nil || !o.allowsRefillOf(o.plan.Load().State, &release.Release) {
 			return
 		}
-		started := &refill{Holding: release, remainingCount: len(missing) - index, prioritizedDigests: prioritizedDigests}
-		if started.isPreempted(o.replicas.ListBlocking()) {
-			return
-		}
+		started := &refill{Holding: release, remainingCount: len(missing) - index}
 		if err := o.refillRelease(ctx, started, holderAddresses[release.GetID()][0]); err != nil {
 			o.config.Logger.Debug("rollback release is not refilled", "release", release.Name, "channel", release.Channel, "error", err)
 		}
 	}
-}
-
-func (o *Origin) adoptHoldings(holdings []peerHolding) {
-	if len(holdings) == 0 {
-		return
-	}
-	offered := make([]replica.Holding, len(holdings))
-	for index := range holdings {
-		offered[index] = holdings[index].Holding
-	}
-	o.replicas.AdoptHoldings(offered)
 }
 
 func (o *Origin) setRefill(started *refill) {
@@ -183,7 +144,6 @@ func (o *Origin) fetchManifest(ctx context.Context, address string, manifestDige
 		return nil, err
 	}
 	if !o.engine.HasSpaceFor(parsed) {
-		o.shortages.recordShortage(manifestDigest, time.Now())
 		return nil, errNoSpace
 	}
 	return encoded, nil
@@ -194,7 +154,6 @@ func (o *Origin) refillRelease(ctx context.Context, started *refill, address str
 	if started.encodedManifest, err = o.fetchManifest(ctx, address, started.ManifestDigest); err != nil {
 		return err
 	}
-	o.shortages.forgetShortages(func(digest manifest.Digest) bool { return digest == started.ManifestDigest })
 	o.setRefill(started)
 	for wakeup.Sleep(ctx, refillPollInterval) && !o.isComplete(started.ManifestDigest) {
 		plan := o.plan.Load()
@@ -202,12 +161,10 @@ func (o *Origin) refillRelease(ctx context.Context, started *refill, address str
 		if !o.allowsRefillOf(plan.State, &started.Release) || !slices.ContainsFunc(plan.ListRetained(), isRetained) {
 			return errors.New("a command has ended the download")
 		}
-		if started.isPreempted(o.replicas.ListBlocking()) {
-			return errors.New("a server waits for the refill of another release")
-		}
 		if plan.GetStatus(started.GetID()).IsStalled() {
 			return errors.New("the download has stalled")
 		}
 	}
+	o.deletedDigests.Delete(started.ManifestDigest)
 	return ctx.Err()
 }

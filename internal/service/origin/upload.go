@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/core/deltacoder"
-	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/piecestore"
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
@@ -31,9 +30,6 @@ const (
 	lapseRetryDelay = time.Second
 	maxLapseDelay   = record.LeaseDuration + 15*time.Second
 )
-
-// maxNamedReleaseCount limits the releases that a refusal names.
-const maxNamedReleaseCount = 8
 
 // draftUpload writes the pieces of one publication to the store.
 type draftUpload struct {
@@ -96,28 +92,8 @@ func (o *Origin) GetSpace() upload.Space {
 }
 
 // MeasureSpace implements upload.Backend.
-func (o *Origin) MeasureSpace(consent retention.EvictionConsent, uploadedDigests ...manifest.Digest) upload.Space {
-	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(consent, uploadedDigests...)}
-}
-
-// explainShortage adds to a *piecestore.LastCopyError the names of the releases, and the remedies.
-func (u *draftUpload) explainShortage(err error) error {
-	shortage, isLastCopy := errors.AsType[*piecestore.LastCopyError](err)
-	if !isLastCopy {
-		return err
-	}
-	var names []string
-	for _, retained := range slices.Backward(u.origin.plan.Load().ListRetained()) {
-		if name := retained.Channel + "/" + retained.Name; slices.Contains(shortage.ManifestDigests, retained.ManifestDigest) && !slices.Contains(names, name) {
-			names = append(names, name)
-		}
-	}
-	remedy := "repeat the command with --allow-eviction, which deletes the oldest of them even if the publication then fails"
-	if u.Consent.Channel != "" {
-		remedy += fmt.Sprintf("; with these credentials, it deletes only releases of channel %q", u.Consent.Channel)
-	}
-	return fmt.Errorf("%w; the upload has no consent to evict the rollback releases %s; free space on the origin, restart it with a lower --retain-releases, or %s",
-		err, fleetstatus.JoinNames(names, maxNamedReleaseCount), remedy)
+func (o *Origin) MeasureSpace(includesRetained bool, channelScope string) upload.Space {
+	return upload.Space{AvailableBytes: o.engine.MeasureUploadSpace(includesRetained, channelScope)}
 }
 
 // OpenUpload implements upload.Backend.
@@ -126,13 +102,10 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 	// pack are withdrawn, so the upload sends those that it needs. The store's maintenance reports the error.
 	_ = o.engine.CheckPacks()
 	opened := &draftUpload{OpenRequest: request, origin: o, view: o.engine.OpenView(request.Draft.GetDigest(), request.Draft.Layout, nil)}
-	opened.view.SetEvictionConsent(request.Consent)
+	opened.view.SetChannelScope(request.ChannelScope)
 	opened.rehash = o.newUploadRehash(opened.view, request)
 	opened.completed.Store(&completedManifest{})
 	o.engine.updatePolicy(func() {
-		// The end of the pin by listPolicyEntries may make room, unless the record pins the base too.
-		opened.view.SetRefusalDeferred(request.Consent.IsGranted && request.BaseDigest != manifest.Digest{} &&
-			o.engine.policy.GetManifestPriority(request.BaseDigest).Class != retention.ClassPinned)
 		o.engine.uploads = slices.Insert(o.engine.uploads, 0, opened)
 		slices.SortStableFunc(o.engine.uploads, func(a, b *draftUpload) int { return b.Publication.Compare(a.Publication) })
 	})
@@ -143,19 +116,11 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 	return opened, nil
 }
 
-// listPolicyEntries pins the base until the view refers to all that it takes from it: the publisher cannot send those pieces.
-// It likewise pins the base of each later variant, until one of uploads has taken from that.
-func (u *draftUpload) listPolicyEntries(uploads []*draftUpload) []retention.Entry {
-	completed := u.completed.Load()
-	entries := []retention.Entry{{ID: u.Draft.GetDigest(), ManifestDigest: completed.digest, Class: retention.ClassUpload}}
-	if completed.release == nil && u.BaseDigest != (manifest.Digest{}) {
-		entries = append(entries, retention.Entry{ID: u.BaseDigest, ManifestDigest: u.BaseDigest, Class: retention.ClassPinned})
-	}
-	for _, digest := range u.LaterBaseDigests {
-		isTakenBy := func(later *draftUpload) bool {
-			return later.Publication == u.Publication && later.BaseDigest == digest && later.completed.Load().release != nil && !slices.Contains(later.LaterBaseDigests, digest)
-		}
-		if !slices.ContainsFunc(uploads, isTakenBy) {
+// listPolicyEntries pins the base of the upload, and that of each later variant: the publisher cannot send their pieces.
+func (u *draftUpload) listPolicyEntries() []retention.Entry {
+	entries := []retention.Entry{{ID: u.Draft.GetDigest(), ManifestDigest: u.completed.Load().digest, Class: retention.ClassUpload}}
+	for _, digest := range append([]manifest.Digest{u.BaseDigest}, u.LaterBaseDigests...) {
+		if digest != (manifest.Digest{}) {
 			entries = append(entries, retention.Entry{ID: digest, ManifestDigest: digest, Class: retention.ClassPinned})
 		}
 	}
@@ -178,7 +143,6 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 		completed := &completedManifest{digest: release.ComputeDigest(), release: release}
 		u.origin.engine.MarkUnfinished(completed.digest)
 		u.origin.engine.updatePolicy(func() { u.completed.Store(completed) })
-		u.view.SetRefusalDeferred(false)
 	}
 	return missing, u.requestSpace(u.view.Reserve)
 }
@@ -192,23 +156,24 @@ func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, payload upload.Pa
 
 // requestSpace repeats request while its refusal is undecided, or may end with the lease of another publication.
 func (u *draftUpload) requestSpace(request func() error) error {
+	position := u.origin.config.Ledger.GetNewestPosition() // The publisher may have handed over a deletion.
 	for startTime := time.Now(); ; {
 		plan := u.origin.plan.Load() // The engine has its policy, or a later one.
 		err := request()
 		shortage, isRefused := errors.AsType[*retention.SpaceError](err)
-		if lastCopies, isLastCopy := errors.AsType[*piecestore.LastCopyError](err); isLastCopy {
-			shortage, isRefused = lastCopies.SpaceError, true
+		if retained, isRetained := errors.AsType[*piecestore.RetainedSpaceError](err); isRetained {
+			shortage, isRefused = retained.SpaceError, true
 		}
 		switch {
 		case wakeup.IsClosed(u.Ended):
-		case errors.Is(err, retention.ErrUndecided):
+		case errors.Is(err, retention.ErrUndecided), isRefused && plan.State.Position.Compare(position) < 0:
 			time.Sleep(undecidedRetryDelay)
 			continue
 		case isRefused && time.Since(startTime) < maxLapseDelay && shortage.Needed.Bytes <= shortage.Available.Bytes+u.sumUncommittedBytes(plan):
 			time.Sleep(lapseRetryDelay)
 			continue
 		}
-		return u.explainShortage(err)
+		return u.origin.explainShortage(err)
 	}
 }
 
@@ -253,7 +218,7 @@ func (u *draftUpload) Finish() error {
 	}
 	if progress := u.view.GetProgress(); !progress.IsDurable() {
 		// A later upload may have evicted this one.
-		return errors.Join(u.view.Reserve(), fmt.Errorf("the origin has %d of %d bytes", progress.DurableBytes, progress.TotalBytes))
+		return errors.Join(u.origin.explainShortage(u.view.Reserve()), fmt.Errorf("the origin has %d of %d bytes", progress.DurableBytes, progress.TotalBytes))
 	}
 	u.isFinished.Store(true)
 	u.origin.replicas.NotifyUploadChanged()

@@ -256,8 +256,8 @@ func TestListIsBoundedAndKeepsTheRetainedContents(t *testing.T) {
 		})
 	}
 	require.LessOrEqual(t, len(f.list), 3*maxExpiredCount+1)
-	newest := f.list.listNewest("a", 2)
-	require.Equal(t, []string{"name99", "v99"}, []string{newest[0].Name, newest[len(newest)-1].Name})
+	require.Equal(t, "name99", f.list[0].Name)
+	require.True(t, slices.ContainsFunc(f.list, func(entry listEntry) bool { return entry.Name == "v99" }))
 }
 
 func TestParseListDetectsDamageAndAClockThatWasSetBack(t *testing.T) {
@@ -312,23 +312,6 @@ func TestNoReleaseEvictsWhileAnotherIsClosing(t *testing.T) {
 	for _, f.isAnyClosing = range []bool{true, false} {
 		require.Equal(t, f.isAnyClosing, f.getPriority("second checkpoint").IsProvisional)
 	}
-}
-
-func TestStoredListRanksActivatedReleasesAboveCheckpoints(t *testing.T) {
-	f := newDecisionFixture("default")
-	f.rollOutReleases("default", "v1", "v2", "v3")
-	for index := range 2 * maxExpiredCount {
-		f.stageRelease("default", fmt.Sprint("checkpoint ", index))
-	}
-	encoded, err := f.list.marshal(inheritedReleases{})
-	require.NoError(t, err)
-	list, _, err := parseList(encoded, f.now)
-	require.NoError(t, err)
-	var names []string
-	for _, release := range list.listNewest("default", 2) {
-		names = append(names, release.Name)
-	}
-	require.Equal(t, []string{"v3", "v2", "checkpoint 63", "checkpoint 62"}, names)
 }
 
 func TestRetainedReleasesAreServedWithoutAnEffectOnThePolicy(t *testing.T) {

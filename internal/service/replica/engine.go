@@ -8,6 +8,7 @@
 //
 //   - A release expires only for a reason that a record gives, and only after the node has caught up.
 //     Any other release that no channel needs is cache.
+//   - A release that the record lists is deleted only after Set.CheckDeletion has found it on an origin.
 //   - An upload delays no committed release, and no channel waits for another.
 //   - A replica that makes no progress reports a reason.
 //

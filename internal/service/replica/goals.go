@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,50 +23,12 @@ type Channel struct {
 	RunsElsewhere bool
 	// RehashTimes, by ID, require a later verification than the command that selects a release does.
 	RehashTimes map[manifest.Digest]time.Time
-	// RetainedIDs are kept for a rollback while they fit, the most useful first.
+	// RetainedIDs are those within --retain-releases, the most useful for a rollback first. The Set adds the others that the record lists.
 	RetainedIDs []manifest.Digest
-	// RetainedRanks has, for a prefix of RetainedIDs, the number of more useful releases. The variants of a release have one rank.
-	RetainedRanks []int
 	// Superseded are replaced releases that servers still download, the most useful first. They are served while they fit.
 	Superseded []*record.Release
 	// Refill is the retained release that the node downloads, or nil.
 	Refill *record.Release
-
-	// leasedIDs are those of RetainedIDs that a refill's or a rollback's lease keeps, and pinnedIDs those that a rollback is about to commit.
-	leasedIDs, pinnedIDs []manifest.Digest
-	// onlyLeasedIDs are those of RetainedIDs that the node would not keep without a lease.
-	onlyLeasedIDs []manifest.Digest
-}
-
-// iterateRetained yields each of RetainedIDs with its rank. One beyond RetainedRanks is a release of its own, below all earlier ones.
-func (c Channel) iterateRetained(yield func(rank int, id manifest.Digest) bool) {
-	nextRank := 0
-	for index, id := range c.RetainedIDs {
-		rank := nextRank
-		if index < len(c.RetainedRanks) {
-			rank = c.RetainedRanks[index]
-		}
-		if nextRank = max(nextRank, rank+1); !yield(rank, id) {
-			return
-		}
-	}
-}
-
-// lacksRetained reports whether RetainedIDs omits a variant of release, which may be nil.
-func (c Channel) lacksRetained(release *record.Release) bool {
-	return c.lacksRankBelow(release, math.MaxInt)
-}
-
-// lacksRankBelow is lacksRetained for the RetainedIDs whose rank is below endRank.
-func (c Channel) lacksRankBelow(release *record.Release, endRank int) bool {
-	return release != nil && slices.ContainsFunc(record.ListContents(release), func(content *record.Release) bool {
-		for rank, id := range c.iterateRetained {
-			if rank < endRank && id == content.GetID() {
-				return false
-			}
-		}
-		return true
-	})
 }
 
 // decisionInputs are the inputs of one call of Set.Apply. Its methods are pure functions.
@@ -77,7 +38,12 @@ type decisionInputs struct {
 	list      releaseList
 	index     *listIndex // of list, or nil
 	inherited inheritedReleases
-	statuses  map[manifest.Digest]Status // of the running replicas
+	retained  retainedIndex // of state
+	// isOrigin is Config.IsOrigin, and hasRetentionLimit is set if Config.RetainedReleaseCount is.
+	isOrigin, hasRetentionLimit bool
+	// followsChannel is Config.FollowsChannel.
+	followsChannel func(name string) bool
+	statuses       map[manifest.Digest]Status // of the running replicas
 	// isAnyClosing is set while a replica that no channel needs has yet to close.
 	isAnyClosing bool
 	now          time.Time

@@ -33,20 +33,19 @@ const (
 // Reread selects the release that a node is to read.
 type Reread struct {
 	ManifestDigest manifest.Digest
-	// PinRequesterID, unless it is zero, adds the effect of RequestPin during and after the read.
-	PinRequesterID uint64
+	// UsesProbes ends the request once the node has answered no probe for RereadProbeTimeout.
+	UsesProbes bool
 }
 
 // RequestReread returns once the node at address has read its copy of a release. It then repairs a damaged one
 // that a channel names. Unless forwardedNodeName is empty, the origin or tracker at address asks that node instead.
-// With a PinRequesterID, it fails once the node at address has answered no probe for RereadProbeTimeout.
 func RequestReread(ctx context.Context, dialer *transport.Dialer, address, forwardedNodeName string, reread Reread) (isIntact bool, err error) {
-	request := &replicapb.RereadRequest{ManifestDigest: reread.ManifestDigest[:], ForwardedNodeName: forwardedNodeName, LeaseRequesterId: reread.PinRequesterID}
+	request := &replicapb.RereadRequest{ManifestDigest: reread.ManifestDigest[:], ForwardedNodeName: forwardedNodeName, UsesProbes: reread.UsesProbes}
 	response := &replicapb.RereadResponse{}
 	sendRequest := func(ctx context.Context) error {
 		return dialer.Call(ctx, address, rereadPath, request, response, maxHoldingsRequestSize)
 	}
-	if reread.PinRequesterID == 0 {
+	if !reread.UsesProbes {
 		err = sendRequest(ctx)
 	} else {
 		err = callWithProbes(ctx, sendRequest, func(ctx context.Context) error { return probeNode(ctx, dialer, address) })
@@ -86,7 +85,7 @@ func newRereadHandler(handleReread rereadFunc) http.Handler {
 		if len(digest) != len(manifest.Digest{}) {
 			return nil, fmt.Errorf("manifest_digest has %d bytes, expected %d", len(digest), len(manifest.Digest{}))
 		}
-		isIntact, err := handleReread(ctx, request.GetForwardedNodeName(), Reread{manifest.Digest(digest), request.GetLeaseRequesterId()})
+		isIntact, err := handleReread(ctx, request.GetForwardedNodeName(), Reread{manifest.Digest(digest), request.GetUsesProbes()})
 		return &replicapb.RereadResponse{IsIntact: isIntact}, err
 	})
 }
@@ -101,8 +100,8 @@ func RegisterForwarder(routes *http.ServeMux, forwardReread rereadFunc) (paths [
 }
 
 // RereadCopy implements trackerclient.RereadFunc.
-func (s *Set) RereadCopy(ctx context.Context, manifestDigest manifest.Digest, leaseRequesterID uint64) (isIntact bool, err error) {
-	return s.handleReread(ctx, "", Reread{manifestDigest, leaseRequesterID})
+func (s *Set) RereadCopy(ctx context.Context, manifestDigest manifest.Digest) (isIntact bool, err error) {
+	return s.handleReread(ctx, "", Reread{ManifestDigest: manifestDigest})
 }
 
 func (s *Set) handleReread(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error) {
@@ -110,24 +109,11 @@ func (s *Set) handleReread(ctx context.Context, nodeName string, reread Reread) 
 	case s.plan.Load() == nil:
 		return false, ErrStarting
 	case nodeName == "":
-		return s.rereadAndPin(ctx, reread), nil
+		return s.config.VerifyStored(ctx, reread.ManifestDigest), nil
 	case s.config.ForwardReread == nil:
 		return false, errors.New("a server forwards no reread")
 	}
 	return s.config.ForwardReread(ctx, nodeName, reread)
-}
-
-func (s *Set) rereadAndPin(ctx context.Context, reread Reread) (isIntact bool) {
-	if reread.PinRequesterID == 0 {
-		return s.config.VerifyStored(ctx, reread.ManifestDigest)
-	}
-	pin := newLeaseRequest(reread.PinRequesterID, true, reread.ManifestDigest)
-	s.applyLease(ctx, pin) // It is not granted for a copy that the node keeps for another reason, such as a delta base.
-	// The lease starts again after the read, which may take minutes.
-	if isIntact = s.config.VerifyStored(ctx, reread.ManifestDigest); isIntact {
-		s.applyLease(ctx, pin)
-	}
-	return isIntact
 }
 
 // FetchStoredPieces returns, by piece index, what the node at address has of the release with manifestDigest.

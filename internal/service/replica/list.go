@@ -35,15 +35,11 @@ type listEntry struct {
 	// isOnlyStaged is set if the commit at Position staged the release, and no command activated it.
 	// An earlier activation of the release keeps its own entry, and so its rank.
 	isOnlyStaged bool
-	// recoveryEpoch is the result of record.DiscardMarkers.FindRecoveryEpoch. It is not stored, since every record has the markers.
-	recoveryEpoch record.Position
 	// selectedAt is when this node learned of SelectedPosition, which is after that command began.
 	selectedAt time.Time
 	// wasComplete is set once the node has had every piece since then.
 	wasComplete bool
 }
-
-func (e listEntry) isDiscarded() bool { return e.recoveryEpoch != record.Position{} }
 
 // releaseList is a node's memory of releases, newest first. It outlasts the records that named
 // them, so retention does not depend on the length of the ledger. It is never modified in place.
@@ -57,6 +53,9 @@ func (l releaseList) addChannel(name string, channel record.Channel, retainedCou
 	}
 	for index := range channel.Recent {
 		named = append(named, &channel.Recent[index])
+	}
+	for index := range channel.Retained {
+		named = append(named, &channel.Retained[index])
 	}
 	wasActive := map[record.Position]bool{cmp.Or(channel.Active, &record.Release{}).Position: true}
 	for index := range channel.PastRollouts {
@@ -95,16 +94,13 @@ func (l releaseList) addChannel(name string, channel record.Channel, retainedCou
 // deleteExcess removes from l the entries of the channel called name that exceed maxExpiredCount, except for those of named.
 func (l releaseList) deleteExcess(name string, named []*record.Release, retainedCount int) releaseList {
 	uploadCount, activatedCounts, stagedCounts := 0, map[manifest.Digest]int{}, map[manifest.Digest]int{}
-	discardedCounts := map[manifest.Digest]int{}
 	isCounted := map[record.Position]bool{} // The variants of a release count once.
 	return slices.DeleteFunc(l, func(entry listEntry) bool {
 		if entry.channel != name {
 			return false
 		}
 		nameCounts, digest := activatedCounts, entry.JoinVariants().ManifestDigest
-		if entry.isDiscarded() {
-			nameCounts = discardedCounts
-		} else if entry.isOnlyStaged {
+		if entry.isOnlyStaged {
 			nameCounts = stagedCounts
 		}
 		switch {
@@ -122,11 +118,7 @@ func (l releaseList) deleteExcess(name string, named []*record.Release, retained
 }
 
 // replaces reports whether e describes the release of other, from the same record or a later one.
-// A discarded selection does not replace the entry that the selected history has for the same release.
 func (e listEntry) replaces(other listEntry) bool {
-	if e.isDiscarded() && !other.isUpload && (e.Position != other.Position || e.SelectedPosition != other.SelectedPosition) {
-		return false
-	}
 	return e.channel == other.channel && e.Name == other.Name && e.GetID() == other.GetID() && (other.isUpload || !e.isUpload) &&
 		(!e.isOnlyStaged || other.isOnlyStaged || other.isUpload || e.Position == other.Position) &&
 		e.Position.Compare(other.Position) >= 0 && getSelectedPosition(&e.Release).Compare(getSelectedPosition(&other.Release)) >= 0
@@ -137,62 +129,6 @@ func (l releaseList) findSelectionTime(release *record.Release) (selectedAt time
 		return l[index].selectedAt, true
 	}
 	return time.Time{}, false
-}
-
-// listNewest returns the releases of channel that have its last contentCount activated contents,
-// and then those that were only staged and are among its last contentCount contents of any kind.
-// Discarded releases count towards neither. The last contentCount of them follow, until as many contents are committed after their recovery.
-func (l releaseList) listNewest(channel string, contentCount int) []record.Release {
-	var activated, staged, discarded []record.Release
-	isActivated, isCommitted, isDiscarded := map[manifest.Digest]bool{}, map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
-	addContent := func(isListed map[manifest.Digest]bool, digest manifest.Digest) bool {
-		if len(isListed) < contentCount {
-			isListed[digest] = true
-		}
-		return isListed[digest]
-	}
-	for _, entry := range l {
-		if entry.channel != channel || entry.isUpload {
-			continue
-		}
-		if digest := entry.JoinVariants().ManifestDigest; entry.isDiscarded() {
-			if l.countContentsSince(channel, entry.recoveryEpoch) < contentCount && addContent(isDiscarded, digest) {
-				discarded = append(discarded, entry.Release)
-			}
-		} else if addContent(isCommitted, digest) && entry.isOnlyStaged {
-			staged = append(staged, entry.Release)
-		} else if !entry.isOnlyStaged && addContent(isActivated, digest) {
-			activated = append(activated, entry.Release)
-		}
-	}
-	selected := slices.Concat(activated, staged)
-	return append(selected, slices.DeleteFunc(discarded, func(release record.Release) bool {
-		return slices.ContainsFunc(selected, func(other record.Release) bool { return other.Name == release.Name && other.GetID() == release.GetID() })
-	})...)
-}
-
-// countContentsSince returns the number of contents of channel that commands have selected from position on.
-// A release that a recovery has only moved keeps its SelectedPosition, and does not count.
-func (l releaseList) countContentsSince(channel string, position record.Position) int {
-	isCounted := map[manifest.Digest]bool{}
-	for index := range l {
-		if entry := &l[index]; entry.channel == channel && !entry.isUpload && !entry.isDiscarded() && entry.SelectedPosition.Compare(position) >= 0 {
-			isCounted[entry.JoinVariants().ManifestDigest] = true
-		}
-	}
-	return len(isCounted)
-}
-
-// markDiscarded returns the list with recoveryEpoch as markers have it.
-func (l releaseList) markDiscarded(markers record.DiscardMarkers) releaseList {
-	if len(markers) == 0 && !slices.ContainsFunc(l, listEntry.isDiscarded) {
-		return l
-	}
-	l = slices.Clone(l)
-	for index := range l {
-		l[index].recoveryEpoch = markers.FindRecoveryEpoch(l[index].channel, &l[index].Release)
-	}
-	return l
 }
 
 // markComplete returns the list with wasComplete for the committed releases of completed. That has their selected positions by ID.

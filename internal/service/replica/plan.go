@@ -30,6 +30,7 @@ type Plan struct {
 	channels []Channel
 	list     releaseList
 	index    *listIndex // of list, or nil
+	retained retainedIndex
 	// isUnretained has the manifest digests that the policy lists only as cache or expired.
 	isUnretained map[manifest.Digest]bool
 }

@@ -15,10 +15,13 @@ const cacheLifetime = 24 * time.Hour
 
 // buildPolicy assigns a class to every release that the node knows.
 func (d *decisionInputs) buildPolicy() retention.Policy {
-	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listPinned(), d.listRollbacks(), d.listBases(), d.listSuperseded()), CacheDeadline: d.selectCacheDeadline()}
+	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listRollbacks(), d.listBases(), d.listSuperseded()), CacheDeadline: d.selectCacheDeadline()}
 	policy.Entries = slices.Grow(policy.Entries, len(d.list))
 	isOpening, lacksManifest := map[string]bool{}, map[string]bool{}
 	for _, channel := range d.channels {
+		if active := d.state.GetChannel(channel.Name).Active; active != nil && !d.isOrigin {
+			policy.NextReleaseBytes = max(policy.NextReleaseBytes, active.SizeBytes)
+		}
 		if d.lacksManifest(channel) {
 			isOpening[channel.Name], lacksManifest[channel.Name] = d.isOpeningRelease(channel), true
 		}
@@ -27,10 +30,22 @@ func (d *decisionInputs) buildPolicy() retention.Policy {
 		isAwaited, mayBeReused := isOpening[entry.channel], lacksManifest[entry.channel]
 		listed := newPolicyEntry(entry.Release, d.classifyUnneeded(entry, mayBeReused))
 		listed.Channel, listed.IsAwaited = entry.channel, isAwaited
+		if listed.Class < retention.ClassHistory && d.retained.includes(&entry) {
+			listed.Class, listed.IsListed, listed.IsSurplus = retention.ClassHistory, true, !isAwaited && d.limitsRetention(entry.channel)
+		}
 		policy.Entries = append(policy.Entries, listed)
 	}
 	policy.Entries = append(policy.Entries, d.inherited.listPolicyEntries()...)
 	return policy
+}
+
+// limitsRetention reports whether the node keeps the listed releases of channel beyond Channel.RetainedIDs only as last copies.
+// An origin does not while the record lacks the list, which the first command takes from the origins.
+func (d *decisionInputs) limitsRetention(channel string) bool {
+	if d.isOrigin {
+		return d.hasRetentionLimit && !d.retained.lacksList[channel]
+	}
+	return d.hasRetentionLimit || d.followsChannel != nil && !d.followsChannel(channel)
 }
 
 // selectUnretained returns the manifest digests whose highest class in policy is cache or expired.
@@ -85,25 +100,13 @@ func (d *decisionInputs) listNamed() (entries []retention.Entry) {
 	return entries
 }
 
-// listPinned returns the releases that a lease pins. They evict nothing themselves.
-func (d *decisionInputs) listPinned() (entries []retention.Entry) {
-	for _, channel := range d.channels {
-		for _, id := range channel.pinnedIDs {
-			entry := newPolicyEntry(d.findRelease(id), retention.ClassPinned)
-			entry.IsProvisional = true
-			entries = append(entries, entry)
-		}
-	}
-	return entries
-}
-
 // listRollbacks ranks the previous release of every channel above the older ones of any.
 // The refill of one evicts no other.
 func (d *decisionInputs) listRollbacks() []retention.Entry {
 	committed := d.getIndex().committedByID
 	var entriesByRank [][]retention.Entry
 	for _, channel := range d.channels {
-		for rank, id := range channel.iterateRetained {
+		for rank, id := range channel.RetainedIDs {
 			entry := retention.Entry{ID: id, Class: retention.ClassRollback, Channel: channel.Name, IsProvisional: true}
 			if listed := committed[id]; listed != nil {
 				entry.ManifestDigest = listed.ManifestDigest

@@ -16,8 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -63,9 +61,12 @@ type Config struct {
 	// FollowsChannel reports whether the node follows a channel. If nil, it follows all.
 	FollowsChannel func(name string) bool
 	// Labels select the one variant of each release that the node stores. If nil, the node stores all.
-	Labels *topology.Labels
-	// RetainedReleaseCount is the number of releases of each channel that are kept while they fit.
+	Labels   *topology.Labels
+	IsOrigin bool
+	// RetainedReleaseCount is --retain-releases. If it is zero, no listed release is retention.Entry.IsSurplus.
 	RetainedReleaseCount int
+	// ListOriginHolders, which an origin does not need, is that of trackerclient.Client.
+	ListOriginHolders func(ctx context.Context, manifestDigest manifest.Digest) (nodeNames []string, err error)
 	// BasePinDuration is how long a delta base outlasts the download that needed it. Zero
 	// keeps it while the record names that release.
 	BasePinDuration time.Duration
@@ -76,10 +77,6 @@ type Config struct {
 	VerifyStored func(ctx context.Context, manifestDigest manifest.Digest) bool
 	// ForwardReread, which may be nil, is RequestReread for the node called nodeName.
 	ForwardReread func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
-	// IsEvictedWithConsent, which may be nil, reports whether --allow-eviction has deleted the content of holding since its commit.
-	IsEvictedWithConsent func(holding Holding) bool
-	// ExpectsRefill, which is nil on a server, returns replicapb.Holding.IsNeeded for the release with manifestDigest.
-	ExpectsRefill func(manifestDigest manifest.Digest) bool
 	// ListUnchecked, which may be nil, returns the manifest digests of the stored releases that the node has yet to open or hash.
 	ListUnchecked func() []manifest.Digest
 	// ListStoredPieces returns, by piece index, what the node has of the release with manifestDigest; nil without its manifest.
@@ -94,15 +91,12 @@ type Set struct {
 	inherited    atomic.Pointer[inheritedReleases]
 	isListLoaded atomic.Bool
 	plan         atomic.Pointer[Plan] // the last result of Apply
-	// offeredHoldings is the argument of AdoptHoldings, until Run has taken it.
-	offeredHoldings atomic.Pointer[[]Holding]
 	// deletedDigests has the arguments of MarkDeleted, until Run has taken them.
 	deletedDigests sync.Map
-	leases         leaseTable
-	evictions      evictionTable
-	// leaseRereads lets the servers that rely on one copy at the same time share its reread.
-	leaseRereads singleflight.Group
-	// applyMutex keeps a lease from being granted for a release that Apply is displacing, and guards the next two fields.
+	rereads        *rereadTable
+	// originSilenceTime is when CheckDeletion last got no answer, or nil.
+	originSilenceTime atomic.Pointer[time.Time]
+	// applyMutex guards the next two fields.
 	applyMutex        sync.Mutex
 	requestedReleases []requestedRelease // see decisionInputs
 	applied           chan struct{}      // closed by the next Apply; nil while nobody waits
@@ -113,6 +107,7 @@ type Set struct {
 
 	// Only Run's goroutine uses the remaining fields.
 	state             record.State
+	retained          retainedIndex             // of state
 	listedChannels    map[string]record.Channel // the last that addToList has seen
 	isCaughtUp        bool
 	listErrorTime     time.Time // of the first EIO in loadList
@@ -126,7 +121,7 @@ type Set struct {
 // NewSet returns a Set that does nothing until Run.
 func NewSet(config Config) *Set {
 	s := &Set{
-		config: config, listPath: filepath.Join(config.StateDirectory, listFileName),
+		config: config, listPath: filepath.Join(config.StateDirectory, listFileName), rereads: newRereadTable(),
 		wake: wakeup.NewSignal(), listChanged: wakeup.NewSignal(), collection: wakeup.NewSignal(), closing: map[manifest.Digest]*replica{},
 	}
 	s.list.Store(newListIndex(nil))
@@ -149,7 +144,7 @@ func (s *Set) NotifyUploadChanged() {
 func (s *Set) Run(ctx context.Context, reconcile func(context.Context, record.State)) {
 	s.workers.Go(func() { s.runMaintenance(ctx, s.listChanged, "save the list of releases", s.saveList) })
 	s.workers.Go(func() { s.runMaintenance(ctx, s.collection, "delete expired releases", s.config.Engine.Collect) })
-	s.workers.Go(func() { s.runLeaseExtensions(ctx) })
+	s.workers.Go(func() { s.runRereads(ctx) })
 	caughtUp := s.config.CaughtUp
 	for ctx.Err() == nil {
 		// Read before the state, which then includes every record from the catch-up.
@@ -184,14 +179,6 @@ func (s *Set) loadState() {
 		}
 		s.listChanged.Notify()
 	}
-	if offered := s.offeredHoldings.Swap(nil); offered != nil {
-		state := s.state
-		if newest := s.config.Ledger.GetNewest(); newest != nil && newest.PredatesVersion4 {
-			state = markOnlyStaged(state, *offered)
-			s.addToList(state)
-		}
-		s.storeList(s.list.Load().list.addHoldings(*offered, state).markDiscarded(state.Names.IndexDiscardMarkers()))
-	}
 	for digest := range s.deletedDigests.Range {
 		s.deletedDigests.Delete(digest)
 		s.storeList(s.list.Load().list.markDeleted(digest.(manifest.Digest)))
@@ -205,6 +192,7 @@ func (s *Set) loadState() {
 	}
 	s.config.Exchange.SetLimits(s.state.Limits, s.state.Position)
 	s.addToList(s.state)
+	s.retained = newRetainedIndex(s.state)
 }
 
 func (s *Set) resolveVariants(state record.State) record.State {
@@ -259,9 +247,7 @@ func (s *Set) addToList(state record.State) {
 		}
 	}
 	if s.listedChannels = state.Channels; len(changed) > 0 {
-		markers := state.Names.IndexDiscardMarkers()
-		s.storeList(s.list.Load().list.markDiscarded(markers)) // addChannels drops the oldest entries of each kind.
-		s.storeList(s.list.Load().addChannels(changed, s.config.RetainedReleaseCount, time.Now()).markDiscarded(markers))
+		s.storeList(s.list.Load().addChannels(changed, max(s.config.RetainedReleaseCount, record.LegacyRetainedCount), time.Now()))
 	}
 }
 
@@ -300,18 +286,11 @@ func (s *Set) runMaintenance(ctx context.Context, signal wakeup.Signal, descript
 	}
 }
 
-// ListNewest returns the committed releases of channel that have its last
-// Config.RetainedReleaseCount contents, the most useful for a rollback first. Any goroutine may call it.
-func (s *Set) ListNewest(channel string) []record.Release {
-	return s.list.Load().listChannel(channel).listNewest(channel, s.config.RetainedReleaseCount)
-}
-
 // Apply leaves exactly the replicas that channels need, and tells the engine what else to keep.
 // The releases of channels are from the state that Run has passed to the caller.
 func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	channels = s.leases.addLeasedReleases(channels, time.Now())
 	s.requestedReleases = slices.DeleteFunc(s.requestedReleases, func(requested requestedRelease) bool {
 		entry := s.list.Load().committedByID[requested.id]
 		return entry == nil || s.isUnretained[entry.ManifestDigest]
@@ -319,6 +298,7 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 	inputs := decisionInputs{
 		state: s.state, channels: channels, list: s.list.Load().list, index: s.list.Load(), inherited: *s.inherited.Load(), statuses: map[manifest.Digest]Status{},
 		now: time.Now(), basePinDuration: s.config.BasePinDuration, servesRetained: s.config.FindRetained != nil, requestedReleases: s.requestedReleases,
+		retained: s.retained, isOrigin: s.config.IsOrigin, hasRetentionLimit: s.config.RetainedReleaseCount > 0, followsChannel: s.config.FollowsChannel,
 	}
 	for id, closing := range s.closing {
 		if wakeup.IsClosed(closing.done) {
@@ -372,7 +352,7 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 		}
 	}
 	s.replicas = replicas
-	plan := &Plan{State: s.state, IsCaughtUp: s.isCaughtUp, replicas: replicas, config: &s.config, channels: channels, list: inputs.list, index: inputs.index, isUnretained: s.isUnretained}
+	plan := &Plan{State: s.state, IsCaughtUp: s.isCaughtUp, replicas: replicas, config: &s.config, channels: channels, list: inputs.list, index: inputs.index, isUnretained: s.isUnretained, retained: s.retained}
 	if s.plan.Store(plan); s.applied != nil {
 		close(s.applied)
 		s.applied = nil
@@ -399,7 +379,7 @@ func (s *Set) WaitForApply(ctx context.Context) bool {
 
 // setPolicy lets the releases that did not fit try again if the policy has changed.
 func (s *Set) setPolicy(policy retention.Policy) {
-	if s.policy != nil && slices.Equal(policy.Entries, s.policy.Entries) && policy.CacheDeadline.Equal(s.policy.CacheDeadline) {
+	if s.policy != nil && slices.Equal(policy.Entries, s.policy.Entries) && policy.CacheDeadline.Equal(s.policy.CacheDeadline) && policy.NextReleaseBytes == s.policy.NextReleaseBytes {
 		return
 	}
 	s.policy, s.isUnretained, s.collectedAt = &policy, selectUnretained(policy), time.Time{}

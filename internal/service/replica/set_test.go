@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -310,9 +311,9 @@ func TestListOfReleasesOutlastsTheLedgerAndAReadError(t *testing.T) {
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, path+".saved", unix.AT_FDCWD, path, unix.RENAME_EXCHANGE))
 	f.set.Wake()
 	f.waitUntil("the list is loaded", func() bool { return f.engine.policy.Load() != nil })
-	retained := f.set.ListNewest(record.DefaultChannel)
-	require.Len(t, retained, 12)
-	require.Equal(t, []string{"v13", "v2"}, []string{retained[0].Name, retained[11].Name})
+	committed := slices.Collect(f.set.IterateCommitted(record.DefaultChannel))
+	require.Len(t, committed, 14)
+	require.Equal(t, []string{"v13", "v0"}, []string{committed[0].Name, committed[13].Name})
 }
 
 func TestProgressOfAnUploadStartsNoCollection(t *testing.T) {

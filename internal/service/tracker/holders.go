@@ -14,6 +14,14 @@ func (t *Tracker) listHolders(_ context.Context, request *trackerpb.HoldersReque
 		return nil, fmt.Errorf("manifest_digest has %d bytes, expected %d", size, len(manifest.Digest{}))
 	}
 	response, snapshot, digest := &trackerpb.Holders{}, t.GetSnapshot(), manifest.Digest(request.GetManifestDigest())
+	if request.GetSelectsOrigins() {
+		for index := range snapshot.Nodes {
+			if node := &snapshot.Nodes[index]; node.IsOrigin && node.IsReachable && node.Report.IsReady && node.IsHolder("", digest) {
+				response.NodeNames = append(response.NodeNames, node.Name)
+			}
+		}
+		return response, nil
+	}
 	for _, server := range snapshot.ListServers(request.GetChannel()) {
 		if request.GetFindsDownloader() && !snapshot.IsAbsent(server) && server.IsDownloading(request.GetChannel(), digest) {
 			return &trackerpb.Holders{NodeNames: []string{server.Name}}, nil

@@ -29,7 +29,7 @@ func (t *Tracker) forwardReread(ctx context.Context, nodeName string, reread hol
 	if asked == nil || !asked.hello.GetAnswersRereads() {
 		return false, fmt.Errorf("node %q has no stream that accepts a reread", nodeName)
 	}
-	t.sendReread(asked, &trackerpb.Reread{Id: id, ManifestDigest: reread.ManifestDigest[:], LeaseRequesterId: reread.PinRequesterID})
+	t.sendReread(asked, &trackerpb.Reread{Id: id, ManifestDigest: reread.ManifestDigest[:]})
 	defer t.sendReread(asked, &trackerpb.Reread{Id: id})
 	for t.findLiveSession(nodeName) == asked {
 		select {

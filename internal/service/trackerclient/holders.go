@@ -2,12 +2,10 @@ package trackerclient
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/trackerpb"
-	"rackswarm/internal/service/transport"
 )
 
 // ListHolders returns the names of the servers whose last report to any tracker has the release. Node credentials suffice.
@@ -21,13 +19,15 @@ func (c *Client) HasDownloader(ctx context.Context, channel string, manifestDige
 	return len(nodeNames) > 0, err
 }
 
+// ListOriginHolders returns the names of the origins that a tracker hears, and that hold the release with manifestDigest.
+func (c *Client) ListOriginHolders(ctx context.Context, manifestDigest manifest.Digest) (nodeNames []string, err error) {
+	return c.requestHolders(ctx, &trackerpb.HoldersRequest{ManifestDigest: manifestDigest[:], SelectsOrigins: true})
+}
+
 func (c *Client) requestHolders(ctx context.Context, request *trackerpb.HoldersRequest) (nodeNames []string, err error) {
 	answers, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) ([]string, error) {
 		var response trackerpb.Holders
 		err := c.call(ctx, address, trackerpb.PathHolders, request, &response)
-		if transport.HasStatus(err, http.StatusForbidden) {
-			return nil, nil // The tracker has yet to be upgraded.
-		}
 		return response.GetNodeNames(), err
 	})
 	return slices.Concat(answers...), err

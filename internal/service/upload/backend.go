@@ -12,7 +12,6 @@ import (
 
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/effort"
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -34,8 +33,8 @@ type Backend interface {
 	OpenDeltaBase(digest manifest.Digest) (deltacoder.Base, error)
 	// GetSpace returns an upper bound of MeasureSpace. It does not block.
 	GetSpace() Space
-	// MeasureSpace returns the room for an upload with the given OpenRequest.Consent. It includes the space of the uploads with uploadedDigests.
-	MeasureSpace(consent retention.EvictionConsent, uploadedDigests ...manifest.Digest) Space
+	// MeasureSpace returns the room for an upload. With includesRetained, it counts the releases that a refusal under channelScope could name.
+	MeasureSpace(includesRetained bool, channelScope string) Space
 
 	// OpenUpload starts the upload of draft, to which the Server adds the segments. Several
 	// uploads, also of one draft, may be open at once, and no record need name them.
@@ -63,8 +62,8 @@ type OpenRequest struct {
 	LaterBaseDigests []manifest.Digest
 	// SkipsRehash is record.Release.SkipsRehash.
 	SkipsRehash bool
-	// Consent covers the retained releases that the upload may evict.
-	Consent retention.EvictionConsent
+	// ChannelScope is the channel of a publisher's credentials, or empty. A refusal proposes no deletion outside it.
+	ChannelScope string
 	// ReplicatedDigests are up to MaxReplicatedCount manifests that a reachable server of the channel holds completely.
 	ReplicatedDigests []manifest.Digest
 	// Ended is closed once the publisher has disconnected or fallen silent. A blocked call of the Upload must then return.

@@ -130,13 +130,10 @@ func (c *Client) GetInventory(ctx context.Context, digests []manifest.Digest, re
 	return inventory, err
 }
 
-// MeasureSpace returns the origin's room for an upload with the given Transfer.AllowsEviction.
-// That of GetInventory is only an upper bound. It includes the space of the uploads with uploadedDigests.
-func (c *Client) MeasureSpace(ctx context.Context, allowsEviction bool, uploadedDigests ...manifest.Digest) (Space, error) {
+// MeasureSpace returns the origin's room for an upload; that of GetInventory is only an upper bound.
+// With allowsEviction, it counts the retained releases that the client's credentials could delete.
+func (c *Client) MeasureSpace(ctx context.Context, allowsEviction bool) (Space, error) {
 	request := &uploadpb.GetManifests{MeasuresSpace: true, AllowsEviction: allowsEviction}
-	for _, digest := range uploadedDigests {
-		request.UploadedDigests = append(request.UploadedDigests, digest[:])
-	}
 	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_GetManifests{GetManifests: request}}, nil)
 	return Space{AvailableBytes: response.GetAvailableBytes()}, err
 }

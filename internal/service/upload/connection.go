@@ -110,7 +110,8 @@ func (c *connection) readResponse() error {
 	if failure := response.GetFailure(); failure != nil {
 		err := errors.New(fleetstatus.EscapeText(failure.GetMessage()))
 		if !failure.GetIsTransient() {
-			err = &RefusedError{Message: err.Error()}
+			digests, _ := decodeFirstDigests(failure.GetDeletionDigests(), len(failure.GetDeletionDigests())) // An invalid list proposes nothing.
+			err = &RefusedError{Message: err.Error(), DeletionDigests: digests, SpareBytes: failure.GetSpareBytes()}
 		}
 		c.reportedError.Store(&err)
 		return err

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/core/deltacoder"
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
@@ -51,7 +50,7 @@ type memoryUpload struct {
 func (*memoryBackend) WaitReady(context.Context) error              { return nil }
 func (*memoryBackend) ListRetainedReleases(string) []record.Release { return nil }
 func (*memoryBackend) GetSpace() Space                              { return Space{} }
-func (*memoryBackend) MeasureSpace(retention.EvictionConsent, ...manifest.Digest) Space {
+func (*memoryBackend) MeasureSpace(bool, string) Space {
 	return Space{}
 }
 func (b *memoryBackend) LoadManifest(manifest.Digest) []byte { return b.manifest }

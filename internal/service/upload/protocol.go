@@ -39,6 +39,10 @@ const (
 // RefusedError is a failure that an origin reported and a retry there does not change.
 type RefusedError struct {
 	Message string
+	// DeletionDigests are the manifest digests of the retained releases whose space the known pieces of the upload need, or nil.
+	DeletionDigests []manifest.Digest
+	// SpareBytes would remain beside the whole upload after the deletion of every release that is not pinned.
+	SpareBytes int64
 }
 
 func (e *RefusedError) Error() string { return e.Message }

@@ -29,11 +29,7 @@ func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 	backend := s.server.config.Backend
 	space := backend.GetSpace()
 	if request.GetMeasuresSpace() {
-		uploadedDigests, err := decodeFirstDigests(request.GetUploadedDigests(), record.MaxVariantCount)
-		if err != nil {
-			return err
-		}
-		space = backend.MeasureSpace(s.buildConsent(request.GetAllowsEviction()), uploadedDigests...)
+		space = backend.MeasureSpace(request.GetAllowsEviction(), s.conn.GetPeer().Channel)
 	}
 	response := &uploadpb.Response{AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
 	// Encoding the manifests as part of response would copy them twice.

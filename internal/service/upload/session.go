@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/deltacoder"
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
@@ -116,7 +115,14 @@ func (s *session) sendFailure(err error) {
 func encodeFailure(err error) *uploadpb.Response {
 	_, isTransient := errors.AsType[transientError](err)
 	isTransient = isTransient || errors.Is(err, io.ErrUnexpectedEOF) // A proxy has closed one direction.
-	return &uploadpb.Response{Failure: &uploadpb.Failure{Message: strings.ToValidUTF8(err.Error(), "?"), IsTransient: isTransient}}
+	failure := &uploadpb.Failure{Message: strings.ToValidUTF8(err.Error(), "?"), IsTransient: isTransient}
+	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		for _, digest := range refusal.DeletionDigests {
+			failure.DeletionDigests = append(failure.DeletionDigests, digest[:])
+		}
+		failure.SpareBytes = refusal.SpareBytes
+	}
+	return &uploadpb.Response{Failure: failure}
 }
 
 // handleRequests returns the first error, which is io.EOF after a clean disconnect.
@@ -215,11 +221,6 @@ func (s *session) joinUpload(ctx context.Context, request *uploadpb.Join) error 
 	return s.sendResponse(&uploadpb.Response{})
 }
 
-// buildConsent limits the consent of a publisher to its channel.
-func (s *session) buildConsent(allowsEviction bool) retention.EvictionConsent {
-	return retention.EvictionConsent{IsGranted: allowsEviction, Channel: s.conn.GetPeer().Channel}
-}
-
 // openUpload starts an upload that ends with ctx.
 func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err error) {
 	if request.GetDraftSize() > manifest.MaxEncodedSize {
@@ -231,7 +232,7 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 	}
 	opened := OpenRequest{
 		EncodedDraft: encoded, Publication: record.DecodePosition(request.GetPublication()),
-		SkipsRehash: request.GetSkipsRehash(), Consent: s.buildConsent(request.GetAllowsEviction()), Ended: ctx.Done(),
+		SkipsRehash: request.GetSkipsRehash(), ChannelScope: s.conn.GetPeer().Channel, Ended: ctx.Done(),
 	}
 	if opened.ReplicatedDigests, err = decodeFirstDigests(request.GetReplicatedDigests(), MaxReplicatedCount); err != nil {
 		return err

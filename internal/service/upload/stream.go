@@ -25,12 +25,11 @@ type Transfer struct {
 	Reader       *chunking.Reader
 	Draft        *manifest.Draft
 	EncodedDraft []byte
-	// The next six fields are those of the OpenRequest.
+	// The next five fields are those of the OpenRequest.
 	Publication       record.Position
 	BaseDigest        manifest.Digest
 	LaterBaseDigests  []manifest.Digest
 	SkipsRehash       bool
-	AllowsEviction    bool
 	ReplicatedDigests []manifest.Digest
 	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
 	MaxBitsPerSecond int64
@@ -230,7 +229,7 @@ type hashOfferPass struct {
 func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOfferPass, error) {
 	request := &uploadpb.Open{
 		DraftSize: uint32(len(transfer.EncodedDraft)), Publication: record.EncodePosition(transfer.Publication),
-		BaseDigest: transfer.BaseDigest[:], SkipsRehash: transfer.SkipsRehash, AllowsEviction: transfer.AllowsEviction,
+		BaseDigest: transfer.BaseDigest[:], SkipsRehash: transfer.SkipsRehash,
 	}
 	for _, digest := range transfer.LaterBaseDigests {
 		request.LaterBaseDigests = append(request.LaterBaseDigests, digest[:])

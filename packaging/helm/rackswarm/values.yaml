@@ -42,6 +42,8 @@ tracker:
 
 origin:
   replicas: 1
+  # The storage must hold this many releases of each channel, a staged one and an upload: 8 of 60 GB fit into 500Gi.
+  retainReleases: 6
   storage: {size: 500Gi, className: ""}
   extraArgs: []
   resources:

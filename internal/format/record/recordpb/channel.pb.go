@@ -783,7 +783,11 @@ type Channel struct {
 	// The replaced rollbacks that a server may have missed, and the later activations of earlier releases. In descending order of position.
 	Reselections []*Release `protobuf:"bytes,21,rep,name=reselections,proto3" json:"reselections,omitempty"`
 	// The ranks of the selected history's activations among the releases that recoveries have moved.
-	Moves         []*Move `protobuf:"bytes,22,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Move `protobuf:"bytes,22,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The releases that origins keep, the last committed first.
+	Retained []*RetainedRelease `protobuf:"bytes,40,rep,name=retained,proto3" json:"retained,omitempty"`
+	// The length to which a commit shortens retained. Zero if no command has listed the retained releases yet.
+	RetainedCount uint32 `protobuf:"varint,41,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +962,74 @@ func (x *Channel) GetMoves() []*Move {
 	return nil
 }
 
+func (x *Channel) GetRetained() []*RetainedRelease {
+	if x != nil {
+		return x.Retained
+	}
+	return nil
+}
+
+func (x *Channel) GetRetainedCount() uint32 {
+	if x != nil {
+		return x.RetainedCount
+	}
+	return 0
+}
+
+// RetainedRelease is an element of Channel.retained.
+type RetainedRelease struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// Replaces release if that equals an element of Channel.recent.
+	RecentIndex   *uint32 `protobuf:"varint,2,opt,name=recent_index,json=recentIndex,proto3,oneof" json:"recent_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedRelease) Reset() {
+	*x = RetainedRelease{}
+	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedRelease) ProtoMessage() {}
+
+func (x *RetainedRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedRelease.ProtoReflect.Descriptor instead.
+func (*RetainedRelease) Descriptor() ([]byte, []int) {
+	return file_internal_format_record_recordpb_channel_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RetainedRelease) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *RetainedRelease) GetRecentIndex() uint32 {
+	if x != nil && x.RecentIndex != nil {
+		return *x.RecentIndex
+	}
+	return 0
+}
+
 // Move ranks an activation at one position as if it had another.
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -969,7 +1041,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[9]
+	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1053,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[9]
+	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1066,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_channel_proto_rawDescGZIP(), []int{9}
+	return file_internal_format_record_recordpb_channel_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Move) GetFrom() *Position {
@@ -1081,8 +1153,7 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x13max_failure_percent\x18\x05 \x01(\x05R\x11maxFailurePercent\x128\n" +
 	"\bfallback\x18\x06 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\bfallback\x12\x1d\n" +
 	"\n" +
-	"rolls_back\x18\a \x01(\bR\trollsBack\"\xbf\n" +
-	"\n" +
+	"rolls_back\x18\a \x01(\bR\trollsBack\"\xa8\v\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
@@ -1104,7 +1175,13 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x18interrupted_publications\x18\x13 \x03(\v2 .rackswarm.record.v1.PublicationR\x17interruptedPublications\x12-\n" +
 	"\x04plan\x18\x14 \x01(\v2\x19.rackswarm.record.v1.PlanR\x04plan\x12@\n" +
 	"\freselections\x18\x15 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\freselections\x12/\n" +
-	"\x05moves\x18\x16 \x03(\v2\x19.rackswarm.record.v1.MoveR\x05movesJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"h\n" +
+	"\x05moves\x18\x16 \x03(\v2\x19.rackswarm.record.v1.MoveR\x05moves\x12@\n" +
+	"\bretained\x18( \x03(\v2$.rackswarm.record.v1.RetainedReleaseR\bretained\x12%\n" +
+	"\x0eretained_count\x18) \x01(\rR\rretainedCountJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x82\x01\n" +
+	"\x0fRetainedRelease\x126\n" +
+	"\arelease\x18\x01 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12&\n" +
+	"\frecent_index\x18\x02 \x01(\rH\x00R\vrecentIndex\x88\x01\x01B\x0f\n" +
+	"\r_recent_index\"h\n" +
 	"\x04Move\x121\n" +
 	"\x04from\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x04from\x12-\n" +
 	"\x02to\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x02toB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
@@ -1121,37 +1198,38 @@ func file_internal_format_record_recordpb_channel_proto_rawDescGZIP() []byte {
 	return file_internal_format_record_recordpb_channel_proto_rawDescData
 }
 
-var file_internal_format_record_recordpb_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_format_record_recordpb_channel_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_format_record_recordpb_channel_proto_goTypes = []any{
-	(*Release)(nil),       // 0: rackswarm.record.v1.Release
-	(*Selector)(nil),      // 1: rackswarm.record.v1.Selector
-	(*Publication)(nil),   // 2: rackswarm.record.v1.Publication
-	(*EarlierCanary)(nil), // 3: rackswarm.record.v1.EarlierCanary
-	(*PastRollout)(nil),   // 4: rackswarm.record.v1.PastRollout
-	(*HookRetry)(nil),     // 5: rackswarm.record.v1.HookRetry
-	(*Step)(nil),          // 6: rackswarm.record.v1.Step
-	(*Plan)(nil),          // 7: rackswarm.record.v1.Plan
-	(*Channel)(nil),       // 8: rackswarm.record.v1.Channel
-	(*Move)(nil),          // 9: rackswarm.record.v1.Move
-	(*Position)(nil),      // 10: rackswarm.record.v1.Position
-	(*Delta)(nil),         // 11: rackswarm.record.v1.Delta
+	(*Release)(nil),         // 0: rackswarm.record.v1.Release
+	(*Selector)(nil),        // 1: rackswarm.record.v1.Selector
+	(*Publication)(nil),     // 2: rackswarm.record.v1.Publication
+	(*EarlierCanary)(nil),   // 3: rackswarm.record.v1.EarlierCanary
+	(*PastRollout)(nil),     // 4: rackswarm.record.v1.PastRollout
+	(*HookRetry)(nil),       // 5: rackswarm.record.v1.HookRetry
+	(*Step)(nil),            // 6: rackswarm.record.v1.Step
+	(*Plan)(nil),            // 7: rackswarm.record.v1.Plan
+	(*Channel)(nil),         // 8: rackswarm.record.v1.Channel
+	(*RetainedRelease)(nil), // 9: rackswarm.record.v1.RetainedRelease
+	(*Move)(nil),            // 10: rackswarm.record.v1.Move
+	(*Position)(nil),        // 11: rackswarm.record.v1.Position
+	(*Delta)(nil),           // 12: rackswarm.record.v1.Delta
 }
 var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
-	10, // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
-	11, // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
-	10, // 2: rackswarm.record.v1.Release.selected_position:type_name -> rackswarm.record.v1.Position
-	10, // 3: rackswarm.record.v1.Release.continued_position:type_name -> rackswarm.record.v1.Position
+	11, // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
+	12, // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
+	11, // 2: rackswarm.record.v1.Release.selected_position:type_name -> rackswarm.record.v1.Position
+	11, // 3: rackswarm.record.v1.Release.continued_position:type_name -> rackswarm.record.v1.Position
 	0,  // 4: rackswarm.record.v1.Release.variants:type_name -> rackswarm.record.v1.Release
-	10, // 5: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
-	10, // 6: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
+	11, // 5: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
+	11, // 6: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
 	0,  // 7: rackswarm.record.v1.Publication.upload:type_name -> rackswarm.record.v1.Release
-	10, // 8: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
+	11, // 8: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
 	0,  // 9: rackswarm.record.v1.EarlierCanary.release:type_name -> rackswarm.record.v1.Release
 	1,  // 10: rackswarm.record.v1.EarlierCanary.selectors:type_name -> rackswarm.record.v1.Selector
 	0,  // 11: rackswarm.record.v1.PastRollout.release:type_name -> rackswarm.record.v1.Release
-	10, // 12: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
+	11, // 12: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
 	1,  // 13: rackswarm.record.v1.Step.selectors:type_name -> rackswarm.record.v1.Selector
-	10, // 14: rackswarm.record.v1.Plan.release_position:type_name -> rackswarm.record.v1.Position
+	11, // 14: rackswarm.record.v1.Plan.release_position:type_name -> rackswarm.record.v1.Position
 	6,  // 15: rackswarm.record.v1.Plan.steps:type_name -> rackswarm.record.v1.Step
 	0,  // 16: rackswarm.record.v1.Plan.fallback:type_name -> rackswarm.record.v1.Release
 	0,  // 17: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
@@ -1159,27 +1237,29 @@ var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	1,  // 19: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
 	0,  // 20: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
 	0,  // 21: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
-	10, // 22: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	11, // 22: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
 	2,  // 23: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
-	10, // 24: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
+	11, // 24: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
 	1,  // 25: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
 	3,  // 26: rackswarm.record.v1.Channel.earlier_canaries:type_name -> rackswarm.record.v1.EarlierCanary
 	4,  // 27: rackswarm.record.v1.Channel.past_rollouts:type_name -> rackswarm.record.v1.PastRollout
 	5,  // 28: rackswarm.record.v1.Channel.earlier_hook_retries:type_name -> rackswarm.record.v1.HookRetry
 	0,  // 29: rackswarm.record.v1.Channel.replaced_rollback:type_name -> rackswarm.record.v1.Release
-	10, // 30: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
+	11, // 30: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
 	1,  // 31: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
 	2,  // 32: rackswarm.record.v1.Channel.interrupted_publications:type_name -> rackswarm.record.v1.Publication
 	7,  // 33: rackswarm.record.v1.Channel.plan:type_name -> rackswarm.record.v1.Plan
 	0,  // 34: rackswarm.record.v1.Channel.reselections:type_name -> rackswarm.record.v1.Release
-	9,  // 35: rackswarm.record.v1.Channel.moves:type_name -> rackswarm.record.v1.Move
-	10, // 36: rackswarm.record.v1.Move.from:type_name -> rackswarm.record.v1.Position
-	10, // 37: rackswarm.record.v1.Move.to:type_name -> rackswarm.record.v1.Position
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	10, // 35: rackswarm.record.v1.Channel.moves:type_name -> rackswarm.record.v1.Move
+	9,  // 36: rackswarm.record.v1.Channel.retained:type_name -> rackswarm.record.v1.RetainedRelease
+	0,  // 37: rackswarm.record.v1.RetainedRelease.release:type_name -> rackswarm.record.v1.Release
+	11, // 38: rackswarm.record.v1.Move.from:type_name -> rackswarm.record.v1.Position
+	11, // 39: rackswarm.record.v1.Move.to:type_name -> rackswarm.record.v1.Position
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }
@@ -1190,13 +1270,14 @@ func file_internal_format_record_recordpb_channel_proto_init() {
 	file_internal_format_record_recordpb_delta_proto_init()
 	file_internal_format_record_recordpb_position_proto_init()
 	file_internal_format_record_recordpb_channel_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_format_record_recordpb_channel_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_record_recordpb_channel_proto_rawDesc), len(file_internal_format_record_recordpb_channel_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -343,7 +343,7 @@ type State struct {
 	SettingsPosition *Position `protobuf:"bytes,29,opt,name=settings_position,json=settingsPosition,proto3" json:"settings_position,omitempty"`
 	// Envelopes of an Attestation: the last operator's under the empty key, and since then the last publisher's of each channel.
 	Attestations map[string][]byte `protobuf:"bytes,40,rep,name=attestations,proto3" json:"attestations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Only with the action remove-node, and informational.
+	// Only with the actions remove-node and delete-release, and informational.
 	RemovedNames []string `protobuf:"bytes,50,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
 	// SHA-256 of the concatenated SHA-256 values of Envelope.parts, which replace channels, names and attestations.
 	PartsDigest []byte `protobuf:"bytes,60,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`

@@ -190,8 +190,8 @@ type HoldingsRequest struct {
 	ManifestDigest []byte `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// The response lacks the manifest, and the node prepares no download.
 	OmitsManifest bool `protobuf:"varint,3,opt,name=omits_manifest,json=omitsManifest,proto3" json:"omits_manifest,omitempty"`
-	// The requesting server has the last copy of that release, and needs its space. An origin then refills it at once.
-	IsBlocked     bool `protobuf:"varint,4,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
+	// An origin sets is_complete only for a copy that it has reread within an hour, and is_unchecked during that read.
+	NeedsReread   bool `protobuf:"varint,5,opt,name=needs_reread,json=needsReread,proto3" json:"needs_reread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,9 +247,9 @@ func (x *HoldingsRequest) GetOmitsManifest() bool {
 	return false
 }
 
-func (x *HoldingsRequest) GetIsBlocked() bool {
+func (x *HoldingsRequest) GetNeedsReread() bool {
 	if x != nil {
-		return x.IsBlocked
+		return x.NeedsReread
 	}
 	return false
 }
@@ -260,8 +260,10 @@ type HoldingsResponse struct {
 	RecordPosition *recordpb.Position `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	Holdings       []*Holding         `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	Manifest       []byte             `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's --retain-releases, or 0 without that flag.
+	RetainedCount uint32 `protobuf:"varint,4,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldingsResponse) Reset() {
@@ -315,6 +317,13 @@ func (x *HoldingsResponse) GetManifest() []byte {
 	return nil
 }
 
+func (x *HoldingsResponse) GetRetainedCount() uint32 {
+	if x != nil {
+		return x.RetainedCount
+	}
+	return 0
+}
+
 type Holding struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Channel      string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -322,18 +331,12 @@ type Holding struct {
 	IsOnlyStaged bool                   `protobuf:"varint,3,opt,name=is_only_staged,json=isOnlyStaged,proto3" json:"is_only_staged,omitempty"`
 	// Every piece is durable on the node.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// It stays retained once the node has switched to the active and the staged release.
+	// The release is within --retain-releases, so an origin keeps it for as long as the record lists it.
 	IsLasting bool `protobuf:"varint,5,opt,name=is_lasting,json=isLasting,proto3" json:"is_lasting,omitempty"`
-	// This origin has evicted the release under --allow-eviction, so the others may too.
-	IsEvictedWithConsent bool `protobuf:"varint,6,opt,name=is_evicted_with_consent,json=isEvictedWithConsent,proto3" json:"is_evicted_with_consent,omitempty"`
 	// The node has yet to open or hash its files, so is_complete may become set without a download.
 	IsUnchecked bool `protobuf:"varint,7,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
-	// The node is about to evict its copy, or its disk is unusable. No other node may rely on that copy.
-	IsAtRisk bool `protobuf:"varint,8,opt,name=is_at_risk,json=isAtRisk,proto3" json:"is_at_risk,omitempty"`
-	// An origin has no usable copy, and expects to refill the release. A server keeps it beyond its pending switch.
-	IsNeeded bool `protobuf:"varint,9,opt,name=is_needed,json=isNeeded,proto3" json:"is_needed,omitempty"`
-	// The node deletes the release once its leases have ended.
-	IsOnlyLeased  bool `protobuf:"varint,10,opt,name=is_only_leased,json=isOnlyLeased,proto3" json:"is_only_leased,omitempty"`
+	// The node's disk hangs or rejects writes. No other node may rely on that copy.
+	IsAtRisk      bool `protobuf:"varint,8,opt,name=is_at_risk,json=isAtRisk,proto3" json:"is_at_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,13 +406,6 @@ func (x *Holding) GetIsLasting() bool {
 	return false
 }
 
-func (x *Holding) GetIsEvictedWithConsent() bool {
-	if x != nil {
-		return x.IsEvictedWithConsent
-	}
-	return false
-}
-
 func (x *Holding) GetIsUnchecked() bool {
 	if x != nil {
 		return x.IsUnchecked
@@ -424,152 +420,21 @@ func (x *Holding) GetIsAtRisk() bool {
 	return false
 }
 
-func (x *Holding) GetIsNeeded() bool {
-	if x != nil {
-		return x.IsNeeded
-	}
-	return false
-}
-
-func (x *Holding) GetIsOnlyLeased() bool {
-	if x != nil {
-		return x.IsOnlyLeased
-	}
-	return false
-}
-
-// RetentionLease asks a server to go on retaining releases that an origin lacks. It replaces the requester's last one.
-type RetentionLease struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Identifies the origin's or the command's process.
-	RequesterId     uint64   `protobuf:"fixed64,1,opt,name=requester_id,json=requesterId,proto3" json:"requester_id,omitempty"`
-	ManifestDigests [][]byte `protobuf:"bytes,2,rep,name=manifest_digests,json=manifestDigests,proto3" json:"manifest_digests,omitempty"`
-	// The server rereads the first release, and grants the lease only if that is intact.
-	Verifies bool `protobuf:"varint,3,opt,name=verifies,proto3" json:"verifies,omitempty"`
-	// The node also evicts none of the releases for space. It answers once that is in effect.
-	Pins          bool `protobuf:"varint,10,opt,name=pins,proto3" json:"pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RetentionLease) Reset() {
-	*x = RetentionLease{}
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RetentionLease) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RetentionLease) ProtoMessage() {}
-
-func (x *RetentionLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RetentionLease.ProtoReflect.Descriptor instead.
-func (*RetentionLease) Descriptor() ([]byte, []int) {
-	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RetentionLease) GetRequesterId() uint64 {
-	if x != nil {
-		return x.RequesterId
-	}
-	return 0
-}
-
-func (x *RetentionLease) GetManifestDigests() [][]byte {
-	if x != nil {
-		return x.ManifestDigests
-	}
-	return nil
-}
-
-func (x *RetentionLease) GetVerifies() bool {
-	if x != nil {
-		return x.Verifies
-	}
-	return false
-}
-
-func (x *RetentionLease) GetPins() bool {
-	if x != nil {
-		return x.Pins
-	}
-	return false
-}
-
-type RetentionLeaseResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The server retains at least one of the releases.
-	IsGranted     bool `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RetentionLeaseResponse) Reset() {
-	*x = RetentionLeaseResponse{}
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RetentionLeaseResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RetentionLeaseResponse) ProtoMessage() {}
-
-func (x *RetentionLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RetentionLeaseResponse.ProtoReflect.Descriptor instead.
-func (*RetentionLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *RetentionLeaseResponse) GetIsGranted() bool {
-	if x != nil {
-		return x.IsGranted
-	}
-	return false
-}
-
 // RereadRequest asks a node to read its copy of a release from the disk, and to repair it if it is damaged.
 type RereadRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ManifestDigest []byte                 `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// If set, an origin forwards the request to the node with this name.
 	ForwardedNodeName string `protobuf:"bytes,2,opt,name=forwarded_node_name,json=forwardedNodeName,proto3" json:"forwarded_node_name,omitempty"`
-	// If set, the node grants this requester a RetentionLease that pins the release, during and after the read.
-	LeaseRequesterId uint64 `protobuf:"fixed64,10,opt,name=lease_requester_id,json=leaseRequesterId,proto3" json:"lease_requester_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The forwarder ends the request once that node has answered no probe for 5 s.
+	UsesProbes    bool `protobuf:"varint,3,opt,name=uses_probes,json=usesProbes,proto3" json:"uses_probes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RereadRequest) Reset() {
 	*x = RereadRequest{}
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +446,7 @@ func (x *RereadRequest) String() string {
 func (*RereadRequest) ProtoMessage() {}
 
 func (x *RereadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +459,7 @@ func (x *RereadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RereadRequest.ProtoReflect.Descriptor instead.
 func (*RereadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RereadRequest) GetManifestDigest() []byte {
@@ -611,11 +476,11 @@ func (x *RereadRequest) GetForwardedNodeName() string {
 	return ""
 }
 
-func (x *RereadRequest) GetLeaseRequesterId() uint64 {
+func (x *RereadRequest) GetUsesProbes() bool {
 	if x != nil {
-		return x.LeaseRequesterId
+		return x.UsesProbes
 	}
-	return 0
+	return false
 }
 
 type RereadResponse struct {
@@ -627,7 +492,7 @@ type RereadResponse struct {
 
 func (x *RereadResponse) Reset() {
 	*x = RereadResponse{}
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +504,7 @@ func (x *RereadResponse) String() string {
 func (*RereadResponse) ProtoMessage() {}
 
 func (x *RereadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +517,7 @@ func (x *RereadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RereadResponse.ProtoReflect.Descriptor instead.
 func (*RereadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RereadResponse) GetIsIntact() bool {
@@ -673,7 +538,7 @@ type StoredPiecesRequest struct {
 
 func (x *StoredPiecesRequest) Reset() {
 	*x = StoredPiecesRequest{}
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +550,7 @@ func (x *StoredPiecesRequest) String() string {
 func (*StoredPiecesRequest) ProtoMessage() {}
 
 func (x *StoredPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +563,7 @@ func (x *StoredPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPiecesRequest.ProtoReflect.Descriptor instead.
 func (*StoredPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredPiecesRequest) GetChannel() string {
@@ -727,7 +592,7 @@ type StoredPiecesResponse struct {
 
 func (x *StoredPiecesResponse) Reset() {
 	*x = StoredPiecesResponse{}
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +604,7 @@ func (x *StoredPiecesResponse) String() string {
 func (*StoredPiecesResponse) ProtoMessage() {}
 
 func (x *StoredPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_service_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +617,7 @@ func (x *StoredPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPiecesResponse.ProtoReflect.Descriptor instead.
 func (*StoredPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredPiecesResponse) GetRecordPosition() *recordpb.Position {
@@ -785,18 +650,18 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tis_upload\x18\x03 \x01(\bR\bisUpload\x12?\n" +
 	"\x1cselected_at_unix_nanoseconds\x18\x04 \x01(\x03R\x19selectedAtUnixNanoseconds\x12$\n" +
 	"\x0eis_only_staged\x18\x05 \x01(\bR\fisOnlyStaged\x12!\n" +
-	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"\x9a\x01\n" +
+	"\fwas_complete\x18\x06 \x01(\bR\vwasComplete\"\x9e\x01\n" +
 	"\x0fHoldingsRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12%\n" +
-	"\x0eomits_manifest\x18\x03 \x01(\bR\romitsManifest\x12\x1d\n" +
-	"\n" +
-	"is_blocked\x18\x04 \x01(\bR\tisBlocked\"\xb7\x01\n" +
+	"\x0eomits_manifest\x18\x03 \x01(\bR\romitsManifest\x12!\n" +
+	"\fneeds_reread\x18\x05 \x01(\bR\vneedsReread\"\xde\x01\n" +
 	"\x10HoldingsResponse\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x129\n" +
 	"\bholdings\x18\x02 \x03(\v2\x1d.rackswarm.replica.v1.HoldingR\bholdings\x12\x1a\n" +
-	"\bmanifest\x18\x03 \x01(\fR\bmanifestJ\x04\b\n" +
-	"\x10\v\"\xfc\x02\n" +
+	"\bmanifest\x18\x03 \x01(\fR\bmanifest\x12%\n" +
+	"\x0eretained_count\x18\x04 \x01(\rR\rretainedCountJ\x04\b\n" +
+	"\x10\v\"\x82\x02\n" +
 	"\aHolding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12$\n" +
@@ -804,28 +669,15 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
-	"is_lasting\x18\x05 \x01(\bR\tisLasting\x125\n" +
-	"\x17is_evicted_with_consent\x18\x06 \x01(\bR\x14isEvictedWithConsent\x12!\n" +
+	"is_lasting\x18\x05 \x01(\bR\tisLasting\x12!\n" +
 	"\fis_unchecked\x18\a \x01(\bR\visUnchecked\x12\x1c\n" +
 	"\n" +
-	"is_at_risk\x18\b \x01(\bR\bisAtRisk\x12\x1b\n" +
-	"\tis_needed\x18\t \x01(\bR\bisNeeded\x12$\n" +
-	"\x0eis_only_leased\x18\n" +
-	" \x01(\bR\fisOnlyLeased\"\x8e\x01\n" +
-	"\x0eRetentionLease\x12!\n" +
-	"\frequester_id\x18\x01 \x01(\x06R\vrequesterId\x12)\n" +
-	"\x10manifest_digests\x18\x02 \x03(\fR\x0fmanifestDigests\x12\x1a\n" +
-	"\bverifies\x18\x03 \x01(\bR\bverifies\x12\x12\n" +
-	"\x04pins\x18\n" +
-	" \x01(\bR\x04pins\"7\n" +
-	"\x16RetentionLeaseResponse\x12\x1d\n" +
-	"\n" +
-	"is_granted\x18\x01 \x01(\bR\tisGranted\"\x96\x01\n" +
+	"is_at_risk\x18\b \x01(\bR\bisAtRisk\"\x89\x01\n" +
 	"\rRereadRequest\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12.\n" +
-	"\x13forwarded_node_name\x18\x02 \x01(\tR\x11forwardedNodeName\x12,\n" +
-	"\x12lease_requester_id\x18\n" +
-	" \x01(\x06R\x10leaseRequesterId\"-\n" +
+	"\x13forwarded_node_name\x18\x02 \x01(\tR\x11forwardedNodeName\x12\x1f\n" +
+	"\vuses_probes\x18\x03 \x01(\bR\n" +
+	"usesProbes\"-\n" +
 	"\x0eRereadResponse\x12\x1b\n" +
 	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"X\n" +
 	"\x13StoredPiecesRequest\x12\x18\n" +
@@ -847,29 +699,27 @@ func file_internal_service_replica_replicapb_replica_proto_rawDescGZIP() []byte 
 	return file_internal_service_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_service_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_service_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_service_replica_replicapb_replica_proto_goTypes = []any{
-	(*ReleaseList)(nil),            // 0: rackswarm.replica.v1.ReleaseList
-	(*ListedRelease)(nil),          // 1: rackswarm.replica.v1.ListedRelease
-	(*HoldingsRequest)(nil),        // 2: rackswarm.replica.v1.HoldingsRequest
-	(*HoldingsResponse)(nil),       // 3: rackswarm.replica.v1.HoldingsResponse
-	(*Holding)(nil),                // 4: rackswarm.replica.v1.Holding
-	(*RetentionLease)(nil),         // 5: rackswarm.replica.v1.RetentionLease
-	(*RetentionLeaseResponse)(nil), // 6: rackswarm.replica.v1.RetentionLeaseResponse
-	(*RereadRequest)(nil),          // 7: rackswarm.replica.v1.RereadRequest
-	(*RereadResponse)(nil),         // 8: rackswarm.replica.v1.RereadResponse
-	(*StoredPiecesRequest)(nil),    // 9: rackswarm.replica.v1.StoredPiecesRequest
-	(*StoredPiecesResponse)(nil),   // 10: rackswarm.replica.v1.StoredPiecesResponse
-	(*recordpb.Release)(nil),       // 11: rackswarm.record.v1.Release
-	(*recordpb.Position)(nil),      // 12: rackswarm.record.v1.Position
+	(*ReleaseList)(nil),          // 0: rackswarm.replica.v1.ReleaseList
+	(*ListedRelease)(nil),        // 1: rackswarm.replica.v1.ListedRelease
+	(*HoldingsRequest)(nil),      // 2: rackswarm.replica.v1.HoldingsRequest
+	(*HoldingsResponse)(nil),     // 3: rackswarm.replica.v1.HoldingsResponse
+	(*Holding)(nil),              // 4: rackswarm.replica.v1.Holding
+	(*RereadRequest)(nil),        // 5: rackswarm.replica.v1.RereadRequest
+	(*RereadResponse)(nil),       // 6: rackswarm.replica.v1.RereadResponse
+	(*StoredPiecesRequest)(nil),  // 7: rackswarm.replica.v1.StoredPiecesRequest
+	(*StoredPiecesResponse)(nil), // 8: rackswarm.replica.v1.StoredPiecesResponse
+	(*recordpb.Release)(nil),     // 9: rackswarm.record.v1.Release
+	(*recordpb.Position)(nil),    // 10: rackswarm.record.v1.Position
 }
 var file_internal_service_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.replica.v1.ReleaseList.releases:type_name -> rackswarm.replica.v1.ListedRelease
-	11, // 1: rackswarm.replica.v1.ListedRelease.release:type_name -> rackswarm.record.v1.Release
-	12, // 2: rackswarm.replica.v1.HoldingsResponse.record_position:type_name -> rackswarm.record.v1.Position
+	9,  // 1: rackswarm.replica.v1.ListedRelease.release:type_name -> rackswarm.record.v1.Release
+	10, // 2: rackswarm.replica.v1.HoldingsResponse.record_position:type_name -> rackswarm.record.v1.Position
 	4,  // 3: rackswarm.replica.v1.HoldingsResponse.holdings:type_name -> rackswarm.replica.v1.Holding
-	11, // 4: rackswarm.replica.v1.Holding.release:type_name -> rackswarm.record.v1.Release
-	12, // 5: rackswarm.replica.v1.StoredPiecesResponse.record_position:type_name -> rackswarm.record.v1.Position
+	9,  // 4: rackswarm.replica.v1.Holding.release:type_name -> rackswarm.record.v1.Release
+	10, // 5: rackswarm.replica.v1.StoredPiecesResponse.record_position:type_name -> rackswarm.record.v1.Position
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -888,7 +738,7 @@ func file_internal_service_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_replica_replicapb_replica_proto_rawDesc), len(file_internal_service_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -277,12 +277,10 @@ type GetManifests struct {
 	ReleaseName string `protobuf:"bytes,2,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
 	// The response counts only the space of evictions that are permitted and certain, which takes longer.
 	MeasuresSpace bool `protobuf:"varint,3,opt,name=measures_space,json=measuresSpace,proto3" json:"measures_space,omitempty"`
-	// As in Open, for measures_space.
+	// For measures_space: retained releases count as available; for a publisher, only those of its channel.
 	AllowsEviction bool `protobuf:"varint,4,opt,name=allows_eviction,json=allowsEviction,proto3" json:"allows_eviction,omitempty"`
-	// For measures_space: the manifests of the publication's earlier variants, whose space counts as available.
-	UploadedDigests [][]byte `protobuf:"bytes,5,rep,name=uploaded_digests,json=uploadedDigests,proto3" json:"uploaded_digests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetManifests) Reset() {
@@ -341,13 +339,6 @@ func (x *GetManifests) GetAllowsEviction() bool {
 		return x.AllowsEviction
 	}
 	return false
-}
-
-func (x *GetManifests) GetUploadedDigests() [][]byte {
-	if x != nil {
-		return x.UploadedDigests
-	}
-	return nil
 }
 
 // FindRelease asks for a retained release by its name.
@@ -546,8 +537,6 @@ type Open struct {
 	SkipsRehash bool `protobuf:"varint,4,opt,name=skips_rehash,json=skipsRehash,proto3" json:"skips_rehash,omitempty"`
 	// Nor those of these manifests, which a reachable server holds.
 	ReplicatedDigests [][]byte `protobuf:"bytes,5,rep,name=replicated_digests,json=replicatedDigests,proto3" json:"replicated_digests,omitempty"`
-	// The upload may evict retained releases: for a publisher, only those of its channel.
-	AllowsEviction bool `protobuf:"varint,6,opt,name=allows_eviction,json=allowsEviction,proto3" json:"allows_eviction,omitempty"`
 	// The base_digest of each variant that the publication uploads after this one.
 	LaterBaseDigests [][]byte `protobuf:"bytes,7,rep,name=later_base_digests,json=laterBaseDigests,proto3" json:"later_base_digests,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -617,13 +606,6 @@ func (x *Open) GetReplicatedDigests() [][]byte {
 		return x.ReplicatedDigests
 	}
 	return nil
-}
-
-func (x *Open) GetAllowsEviction() bool {
-	if x != nil {
-		return x.AllowsEviction
-	}
-	return false
 }
 
 func (x *Open) GetLaterBaseDigests() [][]byte {
@@ -1153,7 +1135,11 @@ type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Message string                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
 	// Set if a new connection may succeed with the same requests.
-	IsTransient   bool `protobuf:"varint,2,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
+	IsTransient bool `protobuf:"varint,2,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
+	// The manifest digests of the retained releases whose space the upload needs.
+	DeletionDigests [][]byte `protobuf:"bytes,3,rep,name=deletion_digests,json=deletionDigests,proto3" json:"deletion_digests,omitempty"`
+	// What would remain beside the whole upload after the deletion of every release that is not pinned.
+	SpareBytes    int64 `protobuf:"varint,4,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,6 +1186,20 @@ func (x *Failure) GetIsTransient() bool {
 		return x.IsTransient
 	}
 	return false
+}
+
+func (x *Failure) GetDeletionDigests() [][]byte {
+	if x != nil {
+		return x.DeletionDigests
+	}
+	return nil
+}
+
+func (x *Failure) GetSpareBytes() int64 {
+	if x != nil {
+		return x.SpareBytes
+	}
+	return 0
 }
 
 // NameIndex is the content of release-names.pb, in which origins listed every release
@@ -1277,13 +1277,12 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	" \x01(\v2!.rackswarm.upload.v2.ChecksumFileH\x00R\fchecksumFile\x12E\n" +
 	"\ffind_release\x18\v \x01(\v2 .rackswarm.upload.v2.FindReleaseH\x00R\vfindRelease\x12I\n" +
 	"\x0eset_delta_base\x18\f \x01(\v2!.rackswarm.upload.v2.SetDeltaBaseH\x00R\fsetDeltaBaseB\x06\n" +
-	"\x04kind\"\xc6\x01\n" +
+	"\x04kind\"\x9b\x01\n" +
 	"\fGetManifests\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12%\n" +
 	"\x0emeasures_space\x18\x03 \x01(\bR\rmeasuresSpace\x12'\n" +
-	"\x0fallows_eviction\x18\x04 \x01(\bR\x0eallowsEviction\x12)\n" +
-	"\x10uploaded_digests\x18\x05 \x03(\fR\x0fuploadedDigests\";\n" +
+	"\x0fallows_eviction\x18\x04 \x01(\bR\x0eallowsEviction\";\n" +
 	"\vFindRelease\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"~\n" +
@@ -1297,7 +1296,7 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x02 \x01(\rR\tfileIndex\x123\n" +
-	"\x15fingerprint_algorithm\x18\x03 \x01(\rR\x14fingerprintAlgorithm\"\xb0\x02\n" +
+	"\x15fingerprint_algorithm\x18\x03 \x01(\rR\x14fingerprintAlgorithm\"\x87\x02\n" +
 	"\x04Open\x12\x1d\n" +
 	"\n" +
 	"draft_size\x18\x01 \x01(\rR\tdraftSize\x12?\n" +
@@ -1305,8 +1304,7 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\vbase_digest\x18\x03 \x01(\fR\n" +
 	"baseDigest\x12!\n" +
 	"\fskips_rehash\x18\x04 \x01(\bR\vskipsRehash\x12-\n" +
-	"\x12replicated_digests\x18\x05 \x03(\fR\x11replicatedDigests\x12'\n" +
-	"\x0fallows_eviction\x18\x06 \x01(\bR\x0eallowsEviction\x12,\n" +
+	"\x12replicated_digests\x18\x05 \x03(\fR\x11replicatedDigests\x12,\n" +
 	"\x12later_base_digests\x18\a \x03(\fR\x10laterBaseDigests\"'\n" +
 	"\tAddHashes\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"R\n" +
@@ -1343,10 +1341,13 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\tupload_id\x18\a \x01(\x04R\buploadId\x126\n" +
 	"\x17accepts_detached_pieces\x18\r \x01(\bR\x15acceptsDetachedPieces\x12%\n" +
 	"\x0emissing_pieces\x18\b \x03(\rR\rmissingPiecesB\x0f\n" +
-	"\r_content_hashJ\x04\b\v\x10\f\"F\n" +
+	"\r_content_hashJ\x04\b\v\x10\f\"\x92\x01\n" +
 	"\aFailure\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12!\n" +
-	"\fis_transient\x18\x02 \x01(\bR\visTransient\"l\n" +
+	"\fis_transient\x18\x02 \x01(\bR\visTransient\x12)\n" +
+	"\x10deletion_digests\x18\x03 \x03(\fR\x0fdeletionDigests\x12\x1f\n" +
+	"\vspare_bytes\x18\x04 \x01(\x03R\n" +
+	"spareBytes\"l\n" +
 	"\tNameIndex\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\breleases\x18\x02 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\breleasesB,Z*rackswarm/internal/service/upload/uploadpbb\x06proto3"

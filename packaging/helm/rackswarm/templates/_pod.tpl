@@ -43,6 +43,9 @@ securityContext: {{ mergeOverwrite $restricted (.SecurityContext | default dict)
 {{- /* The top directory of a persistent volume belongs to root. */}}
 - --data-dir=/var/lib/rackswarm/{{ .Role }}
 {{- end }}
+{{- if and (eq .Role "origin") (not (regexMatch "(^|\x00)--retain-releases(=|\x00|$)" (join "\x00" .Values.origin.extraArgs))) }}
+- --retain-releases={{ .Values.origin.retainReleases }}
+{{- end }}
 {{- range (get .Values .Role).extraArgs }}
 {{- /* The labels of labelsFromNode are in the file of --config, and either flag would replace them. */}}
 {{- if and (eq $.Role "agent") $.Values.agent.labelsFromNode (regexMatch "^--(label|config)(=|$)" (toString .)) }}
