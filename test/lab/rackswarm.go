@@ -19,7 +19,7 @@ import (
 
 const (
 	trackerPort = 7070
-	peerPort    = 7071
+	peerPort    = testbed.PeerPort
 )
 
 // rackswarm drives the product through its command line only.

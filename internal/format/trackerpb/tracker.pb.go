@@ -74,7 +74,7 @@ func (x RemoveNodeResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RemoveNodeResponse_Outcome.Descriptor instead.
 func (RemoveNodeResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Member is the replicated entry of one node name. The higher generation wins.
@@ -639,7 +639,8 @@ type NodeMessage struct {
 	DetailsChange *DetailsChange `protobuf:"bytes,60,opt,name=details_change,json=detailsChange,proto3" json:"details_change,omitempty"`
 	RereadResult  *RereadResult  `protobuf:"bytes,97,opt,name=reread_result,json=rereadResult,proto3" json:"reread_result,omitempty"`
 	// Requests a TrackerMessage.confirmation_number with this value, which rises within a process.
-	ConfirmationNumber uint64 `protobuf:"varint,104,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
+	ConfirmationNumber uint64         `protobuf:"varint,104,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
+	DialRequests       []*DialRequest `protobuf:"bytes,120,rep,name=dial_requests,json=dialRequests,proto3" json:"dial_requests,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -765,6 +766,67 @@ func (x *NodeMessage) GetConfirmationNumber() uint64 {
 	return 0
 }
 
+func (x *NodeMessage) GetDialRequests() []*DialRequest {
+	if x != nil {
+		return x.DialRequests
+	}
+	return nil
+}
+
+// DialRequest asks a node that admits no inbound connection to dial its sender.
+type DialRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// To a tracker: the name of the node that must dial. From a tracker: the HOST:PORT of the sender.
+	Peer          string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DialRequest) Reset() {
+	*x = DialRequest{}
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DialRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DialRequest) ProtoMessage() {}
+
+func (x *DialRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
+func (*DialRequest) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DialRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *DialRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 // DetailsChange is the difference between two Details.
 type DetailsChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -777,7 +839,7 @@ type DetailsChange struct {
 
 func (x *DetailsChange) Reset() {
 	*x = DetailsChange{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +851,7 @@ func (x *DetailsChange) String() string {
 func (*DetailsChange) ProtoMessage() {}
 
 func (x *DetailsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +864,7 @@ func (x *DetailsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsChange.ProtoReflect.Descriptor instead.
 func (*DetailsChange) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DetailsChange) GetDetails() *Details {
@@ -845,7 +907,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +919,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +932,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetReportIntervalMilliseconds() uint32 {
@@ -970,14 +1032,15 @@ type TrackerMessage struct {
 	Refusal string    `protobuf:"bytes,71,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Rereads []*Reread `protobuf:"bytes,97,rep,name=rereads,proto3" json:"rereads,omitempty"`
 	// With this message, the node has been sent every record that was committed before the NodeMessage with this confirmation_number arrived.
-	ConfirmationNumber uint64 `protobuf:"varint,104,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
+	ConfirmationNumber uint64         `protobuf:"varint,104,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
+	DialRequests       []*DialRequest `protobuf:"bytes,120,rep,name=dial_requests,json=dialRequests,proto3" json:"dial_requests,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TrackerMessage) Reset() {
 	*x = TrackerMessage{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1052,7 @@ func (x *TrackerMessage) String() string {
 func (*TrackerMessage) ProtoMessage() {}
 
 func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1065,7 @@ func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerMessage.ProtoReflect.Descriptor instead.
 func (*TrackerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrackerMessage) GetSettings() *Settings {
@@ -1096,6 +1159,13 @@ func (x *TrackerMessage) GetConfirmationNumber() uint64 {
 	return 0
 }
 
+func (x *TrackerMessage) GetDialRequests() []*DialRequest {
+	if x != nil {
+		return x.DialRequests
+	}
+	return nil
+}
+
 // Reread passes a command's rackswarm.replica.v1.RereadRequest on to the node.
 type Reread struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1108,7 +1178,7 @@ type Reread struct {
 
 func (x *Reread) Reset() {
 	*x = Reread{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1190,7 @@ func (x *Reread) String() string {
 func (*Reread) ProtoMessage() {}
 
 func (x *Reread) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1203,7 @@ func (x *Reread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reread.ProtoReflect.Descriptor instead.
 func (*Reread) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reread) GetId() uint64 {
@@ -1162,7 +1232,7 @@ type RereadResult struct {
 
 func (x *RereadResult) Reset() {
 	*x = RereadResult{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1244,7 @@ func (x *RereadResult) String() string {
 func (*RereadResult) ProtoMessage() {}
 
 func (x *RereadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1257,7 @@ func (x *RereadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RereadResult.ProtoReflect.Descriptor instead.
 func (*RereadResult) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RereadResult) GetId() uint64 {
@@ -1220,7 +1290,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1302,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1315,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
 }
 
 // Records is a list of signed records in ascending order.
@@ -1258,7 +1328,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1340,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1353,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Records) GetEnvelopes() [][]byte {
@@ -1304,7 +1374,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1386,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1399,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryRequest) GetAfter() *recordpb.Position {
@@ -1357,7 +1427,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1439,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1452,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveNodeRequest) GetNames() []string {
@@ -1409,7 +1479,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1491,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1504,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveNodeResponse) GetOutcomes() []RemoveNodeResponse_Outcome {
@@ -1460,7 +1530,7 @@ type PeerFile struct {
 
 func (x *PeerFile) Reset() {
 	*x = PeerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1542,7 @@ func (x *PeerFile) String() string {
 func (*PeerFile) ProtoMessage() {}
 
 func (x *PeerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1555,7 @@ func (x *PeerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFile.ProtoReflect.Descriptor instead.
 func (*PeerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerFile) GetFormatVersion() uint32 {
@@ -1535,7 +1605,7 @@ type LastReport struct {
 
 func (x *LastReport) Reset() {
 	*x = LastReport{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1617,7 @@ func (x *LastReport) String() string {
 func (*LastReport) ProtoMessage() {}
 
 func (x *LastReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1630,7 @@ func (x *LastReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastReport.ProtoReflect.Descriptor instead.
 func (*LastReport) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LastReport) GetName() string {
@@ -1600,7 +1670,7 @@ type TrackerFile struct {
 
 func (x *TrackerFile) Reset() {
 	*x = TrackerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1682,7 @@ func (x *TrackerFile) String() string {
 func (*TrackerFile) ProtoMessage() {}
 
 func (x *TrackerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1695,7 @@ func (x *TrackerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerFile.ProtoReflect.Descriptor instead.
 func (*TrackerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{19}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrackerFile) GetFormatVersion() uint32 {
@@ -1724,7 +1794,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
 	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembership\x12)\n" +
 	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\x12'\n" +
-	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xc0\x05\n" +
+	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\x88\x06\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1740,7 +1810,11 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\fis_departing\x18\x1e \x01(\bR\visDeparting\x12J\n" +
 	"\x0edetails_change\x18< \x01(\v2#.rackswarm.tracker.v1.DetailsChangeR\rdetailsChange\x12G\n" +
 	"\rreread_result\x18a \x01(\v2\".rackswarm.tracker.v1.RereadResultR\frereadResult\x12/\n" +
-	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\"q\n" +
+	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\x12F\n" +
+	"\rdial_requests\x18x \x03(\v2!.rackswarm.tracker.v1.DialRequestR\fdialRequests\"7\n" +
+	"\vDialRequest\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"q\n" +
 	"\rDetailsChange\x127\n" +
 	"\adetails\x18\x01 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12'\n" +
 	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xcc\x03\n" +
@@ -1756,7 +1830,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x1f \x01(\x06R\tprocessId\x12)\n" +
 	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\x123\n" +
-	"\x15answers_confirmations\x18h \x01(\bR\x14answersConfirmations\"\x9d\x05\n" +
+	"\x15answers_confirmations\x18h \x01(\bR\x14answersConfirmations\"\xe5\x05\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +
@@ -1772,7 +1846,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x15compressed_membership\x18F \x01(\fR\x14compressedMembership\x12\x18\n" +
 	"\arefusal\x18G \x01(\tR\arefusal\x126\n" +
 	"\arereads\x18a \x03(\v2\x1c.rackswarm.tracker.v1.RereadR\arereads\x12/\n" +
-	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\"A\n" +
+	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\x12F\n" +
+	"\rdial_requests\x18x \x03(\v2!.rackswarm.tracker.v1.DialRequestR\fdialRequests\"A\n" +
 	"\x06Reread\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"Q\n" +
@@ -1833,7 +1908,7 @@ func file_internal_format_trackerpb_tracker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_format_trackerpb_tracker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(RemoveNodeResponse_Outcome)(0), // 0: rackswarm.tracker.v1.RemoveNodeResponse.Outcome
 	(*Member)(nil),                  // 1: rackswarm.tracker.v1.Member
@@ -1843,65 +1918,68 @@ var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(*Inventory)(nil),               // 5: rackswarm.tracker.v1.Inventory
 	(*Hello)(nil),                   // 6: rackswarm.tracker.v1.Hello
 	(*NodeMessage)(nil),             // 7: rackswarm.tracker.v1.NodeMessage
-	(*DetailsChange)(nil),           // 8: rackswarm.tracker.v1.DetailsChange
-	(*Settings)(nil),                // 9: rackswarm.tracker.v1.Settings
-	(*TrackerMessage)(nil),          // 10: rackswarm.tracker.v1.TrackerMessage
-	(*Reread)(nil),                  // 11: rackswarm.tracker.v1.Reread
-	(*RereadResult)(nil),            // 12: rackswarm.tracker.v1.RereadResult
-	(*Empty)(nil),                   // 13: rackswarm.tracker.v1.Empty
-	(*Records)(nil),                 // 14: rackswarm.tracker.v1.Records
-	(*HistoryRequest)(nil),          // 15: rackswarm.tracker.v1.HistoryRequest
-	(*RemoveNodeRequest)(nil),       // 16: rackswarm.tracker.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 17: rackswarm.tracker.v1.RemoveNodeResponse
-	(*PeerFile)(nil),                // 18: rackswarm.tracker.v1.PeerFile
-	(*LastReport)(nil),              // 19: rackswarm.tracker.v1.LastReport
-	(*TrackerFile)(nil),             // 20: rackswarm.tracker.v1.TrackerFile
-	(*recordpb.Position)(nil),       // 21: rackswarm.record.v1.Position
-	(*Details)(nil),                 // 22: rackswarm.tracker.v1.Details
-	(*Progress)(nil),                // 23: rackswarm.tracker.v1.Progress
-	(*Traffic)(nil),                 // 24: rackswarm.tracker.v1.Traffic
-	(*Assignments)(nil),             // 25: rackswarm.tracker.v1.Assignments
-	(*LinkCounter)(nil),             // 26: rackswarm.tracker.v1.LinkCounter
-	(*ReleaseTraffic)(nil),          // 27: rackswarm.tracker.v1.ReleaseTraffic
+	(*DialRequest)(nil),             // 8: rackswarm.tracker.v1.DialRequest
+	(*DetailsChange)(nil),           // 9: rackswarm.tracker.v1.DetailsChange
+	(*Settings)(nil),                // 10: rackswarm.tracker.v1.Settings
+	(*TrackerMessage)(nil),          // 11: rackswarm.tracker.v1.TrackerMessage
+	(*Reread)(nil),                  // 12: rackswarm.tracker.v1.Reread
+	(*RereadResult)(nil),            // 13: rackswarm.tracker.v1.RereadResult
+	(*Empty)(nil),                   // 14: rackswarm.tracker.v1.Empty
+	(*Records)(nil),                 // 15: rackswarm.tracker.v1.Records
+	(*HistoryRequest)(nil),          // 16: rackswarm.tracker.v1.HistoryRequest
+	(*RemoveNodeRequest)(nil),       // 17: rackswarm.tracker.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 18: rackswarm.tracker.v1.RemoveNodeResponse
+	(*PeerFile)(nil),                // 19: rackswarm.tracker.v1.PeerFile
+	(*LastReport)(nil),              // 20: rackswarm.tracker.v1.LastReport
+	(*TrackerFile)(nil),             // 21: rackswarm.tracker.v1.TrackerFile
+	(*recordpb.Position)(nil),       // 22: rackswarm.record.v1.Position
+	(*Details)(nil),                 // 23: rackswarm.tracker.v1.Details
+	(*Progress)(nil),                // 24: rackswarm.tracker.v1.Progress
+	(*Traffic)(nil),                 // 25: rackswarm.tracker.v1.Traffic
+	(*Assignments)(nil),             // 26: rackswarm.tracker.v1.Assignments
+	(*LinkCounter)(nil),             // 27: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),          // 28: rackswarm.tracker.v1.ReleaseTraffic
 }
 var file_internal_format_trackerpb_tracker_proto_depIdxs = []int32{
-	21, // 0: rackswarm.tracker.v1.Member.departure_position:type_name -> rackswarm.record.v1.Position
+	22, // 0: rackswarm.tracker.v1.Member.departure_position:type_name -> rackswarm.record.v1.Position
 	1,  // 1: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
-	21, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
-	21, // 4: rackswarm.tracker.v1.Inventory.unstored_position:type_name -> rackswarm.record.v1.Position
+	22, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
+	22, // 4: rackswarm.tracker.v1.Inventory.unstored_position:type_name -> rackswarm.record.v1.Position
 	1,  // 5: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
 	6,  // 6: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
 	5,  // 7: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	22, // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	23, // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	24, // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	23, // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	24, // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	25, // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
 	3,  // 11: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	8,  // 12: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
-	12, // 13: rackswarm.tracker.v1.NodeMessage.reread_result:type_name -> rackswarm.tracker.v1.RereadResult
-	22, // 14: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
-	4,  // 15: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
-	9,  // 16: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
-	3,  // 17: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	21, // 18: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
-	25, // 19: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
-	11, // 20: rackswarm.tracker.v1.TrackerMessage.rereads:type_name -> rackswarm.tracker.v1.Reread
-	21, // 21: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
-	21, // 22: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
-	0,  // 23: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	3,  // 24: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 25: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	22, // 26: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	23, // 27: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	3,  // 28: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	19, // 29: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	26, // 30: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	27, // 31: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	9,  // 12: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
+	13, // 13: rackswarm.tracker.v1.NodeMessage.reread_result:type_name -> rackswarm.tracker.v1.RereadResult
+	8,  // 14: rackswarm.tracker.v1.NodeMessage.dial_requests:type_name -> rackswarm.tracker.v1.DialRequest
+	23, // 15: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
+	4,  // 16: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
+	10, // 17: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
+	3,  // 18: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	22, // 19: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	26, // 20: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
+	12, // 21: rackswarm.tracker.v1.TrackerMessage.rereads:type_name -> rackswarm.tracker.v1.Reread
+	8,  // 22: rackswarm.tracker.v1.TrackerMessage.dial_requests:type_name -> rackswarm.tracker.v1.DialRequest
+	22, // 23: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
+	22, // 24: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
+	0,  // 25: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
+	3,  // 26: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 27: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	23, // 28: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	24, // 29: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 30: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	20, // 31: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	27, // 32: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	28, // 33: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_tracker_proto_init() }
@@ -1917,7 +1995,7 @@ func file_internal_format_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_tracker_proto_rawDesc), len(file_internal_format_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

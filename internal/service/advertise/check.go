@@ -34,7 +34,8 @@ type checkResult struct {
 }
 
 // GetProblem returns why peers cannot exchange pieces with this node, or "".
-// isUnreachable is set if no peer at all is known to reach it.
+// isUnreachable is set if no peer at all is known to reach it, and the address is not one of this machine's
+// network addresses. Otherwise a firewall or NAT is the cause, which peers overcome by asking this node to dial.
 func (a *Advertiser) GetProblem() (problem string, isUnreachable bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -48,7 +49,8 @@ func (a *Advertiser) GetProblem() (problem string, isUnreachable bool) {
 		name := slices.Min(slices.Collect(maps.Keys(a.failedCalls)))
 		return fmt.Sprintf("no peer answers at its advertised address; for example %q: %v", name, a.failedCalls[name]), false
 	}
-	return problem, problem != "" && !isConfirmed
+	host := parseHost(a.address)
+	return problem, problem != "" && !isConfirmed && (host.IsLoopback() || !a.isLocal(host))
 }
 
 // runChecks asks one random peer of each scope whose check is due. The

@@ -73,10 +73,13 @@ type role interface {
 
 // node holds the components of one agent or origin.
 type node struct {
-	config     Config
-	store      *storage.Store
-	ledger     *record.Ledger
-	dialer     *transport.Dialer
+	config Config
+	store  *storage.Store
+	ledger *record.Ledger
+	dialer *transport.Dialer
+	// peerDialer also reaches the nodes that admit no inbound connection, through dialBack.
+	peerDialer *transport.Dialer
+	dialBack   *transport.DialBack
 	server     *transport.Server
 	routes     *http.ServeMux
 	exchange   *exchange.Exchange
@@ -121,6 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer n.dialer.Close()
+	defer n.peerDialer.Close()
 	return n.runComponents(ctx, listener)
 }
 
@@ -137,7 +141,7 @@ func (n *node) buildReplicaConfig() replica.Config {
 	return replica.Config{
 		StateDirectory: n.store.GetStateDirectory(), Ledger: n.ledger, Exchange: n.exchange, Deltas: n.deltas, CaughtUp: caughtUp,
 		OnChange: n.session.NotifyStatusChanged, Logger: n.config.Logger, RetainedReleaseCount: n.config.RetainedReleaseCount,
-		Dialer: n.dialer, ListPeers: func() []topology.Member { return slices.Concat(n.peers.listPeers()) }, HasUnusableDisk: n.hasUnusableDisk,
+		Dialer: n.peerDialer, ListPeers: func() []topology.Member { return slices.Concat(n.peers.listPeers()) }, HasUnusableDisk: n.hasUnusableDisk,
 	}
 }
 
@@ -153,8 +157,10 @@ func (n *node) createComponents() (err error) {
 	n.dialer = transport.NewDialer(config.Credentials, transport.Options{DSCP: config.DSCP})
 	n.server, n.routes = transport.NewServer(config.Credentials, config.Logger), http.NewServeMux()
 	n.server.HandleHTTP(n.routes)
+	n.dialBack = transport.NewDialBack(n.dialer, n.server, func(address, token string) { n.session.RequestDial(n.peers.getFleet(), address, token) })
+	n.peerDialer = n.dialBack.NewDialer()
 	n.exchange = exchange.New(exchange.Config{
-		Self: config.Self, Dialer: n.dialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
+		Self: config.Self, Dialer: n.peerDialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
 	})
 	n.exchange.Register(n.server)
 	replica.AllowDownloaders(n.server, n.routes)
@@ -176,7 +182,7 @@ func (n *node) createComponents() (err error) {
 	n.session, err = trackerclient.NewSession(trackerclient.Config{
 		Addresses: config.TrackerAddresses, Dialer: n.dialer, Self: config.Self, SelectAddress: n.advertiser.SelectAddress, Ledger: n.ledger,
 		StateDirectory: n.store.GetStateDirectory(), GetStatus: n.getReport, OnFleet: n.peers.setFleet, Logger: config.Logger,
-		ExpireAfter: config.ExpireAfter, Shutdown: n.shutdown, OnAssignments: n.applyAssignments,
+		ExpireAfter: config.ExpireAfter, Shutdown: n.shutdown, OnAssignments: n.applyAssignments, OnDialRequest: n.dialBack.QueueRequest,
 		HasLostDisk: func() bool { return n.gossip.hasLostDisk() }, HasStaleDisk: func() bool { return n.gossip.hasStaleDisk() },
 	})
 	if err != nil {
@@ -231,7 +237,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	<-n.peers.loaded
 	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.advertiser.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run} {
+	for _, run := range []func(context.Context){n.advertiser.Run, n.dialBack.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

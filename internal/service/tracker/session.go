@@ -243,6 +243,7 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	if err := fleetstatus.ValidateDetails(message.GetDetails()); err != nil {
 		return err
 	}
+	t.forwardDialRequests(current, message.GetDialRequests())
 	if result := message.GetRereadResult(); result != nil {
 		t.deliverRereadResult(result)
 	}

@@ -64,6 +64,8 @@ type Config struct {
 	OnFleet func(*topology.Fleet)
 	// OnAssignments, if not nil, is called after the result of GetAssignment, IsConfirmed or IsConfirmationOverdue may have changed. It must not block.
 	OnAssignments func()
+	// OnDialRequest, if not nil, receives the address and the token of a peer that has called RequestDial. It must not block.
+	OnDialRequest func(address, token string)
 	ExternalTable ExternalTable // nil in an agent or an origin
 	Logger        *slog.Logger
 }
@@ -85,6 +87,8 @@ type Session struct {
 	markGroupConfirmed  func()
 	suspension          suspensionDetector
 	rereadCopy          RereadFunc // may be nil
+
+	dialRequests chan *trackerpb.DialRequest // to whichever stream is free
 
 	saveMutex     sync.Mutex // orders the writes of the peer list; taken before mutex
 	isSaveFailing bool
@@ -109,6 +113,7 @@ func NewSession(config Config) (*Session, error) {
 		config:          config,
 		instanceID:      rand.Uint64(),
 		saveRequests:    wakeup.NewSignal(),
+		dialRequests:    make(chan *trackerpb.DialRequest, trackerpb.MaxDialRequestCount),
 		caughtUp:        make(chan struct{}),
 		recordConfirmed: make(chan struct{}),
 		groupConfirmed:  make(chan struct{}),

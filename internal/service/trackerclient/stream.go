@@ -217,6 +217,8 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			err = c.handleMessage(message)
 		case result := <-rereads.results:
 			err = c.sendReport(&trackerpb.NodeMessage{RereadResult: result}, false)
+		case request := <-c.session.dialRequests:
+			err = c.sendReport(&trackerpb.NodeMessage{DialRequests: c.session.takeDialRequests(request)}, false)
 		case <-c.reportTimer.C:
 			if c.session.WasSuspended() {
 				c.checkCaughtUp()
@@ -264,6 +266,7 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 			return fmt.Errorf("merge membership: %w", err)
 		}
 	}
+	c.session.deliverDialRequests(message.GetDialRequests())
 	if assignments := message.GetAssignments(); assignments != nil {
 		c.setAssignments(assignments)
 	}

@@ -26,6 +26,7 @@ type Dialer struct {
 	httpClient *http.Client
 	// extraProtocols follow the requested one in each ClientHello.
 	extraProtocols []string
+	dialBack       *DialBack // nil if only direct connections are made
 }
 
 // NewDialer returns a Dialer that presents and trusts the given credentials.
@@ -70,10 +71,18 @@ func (d *Dialer) GetCredentials() *credentials.Credentials { return d.trusted }
 // DialStream connects to the handler of protocol at address (HOST:PORT). ctx
 // bounds only the connection setup.
 func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Conn, error) {
+	if d.dialBack != nil {
+		return d.dialBack.dialStream(ctx, address, protocol)
+	}
 	socket, err := d.dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
+	return d.openStream(ctx, socket, address, protocol)
+}
+
+// openStream authenticates socket, and closes it on failure.
+func (d *Dialer) openStream(ctx context.Context, socket net.Conn, address, protocol string) (*Conn, error) {
 	config := d.trusted.ClientTLSConfig()
 	config.NextProtos = append(listOfferedProtocols(protocol), d.extraProtocols...)
 	conn, err := performHandshake(ctx, socket, d.trusted, tls.Client, config)

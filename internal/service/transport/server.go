@@ -164,6 +164,11 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *t
 		}
 		return
 	}
+	s.dispatchConnection(ctx, conn)
+}
+
+// dispatchConnection runs the handler of conn.protocol if the peer may use it, and then closes conn.
+func (s *Server) dispatchConnection(ctx context.Context, conn *Conn) {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -56,6 +56,11 @@ type Topology struct {
 	ConnectionShare float64 `toml:"connection_share" json:"connection_share,omitempty"`
 	HostPairShare   float64 `toml:"host_pair_share"  json:"host_pair_share,omitempty"`
 
+	// DialOutOnly holds patterns of the sites, racks and nodes that admit no connection from outside, except to a tracker.
+	DialOutOnly []string `toml:"dial_out_only" json:"dial_out_only,omitempty"`
+	// RejectsDials makes their firewalls send a reset instead of dropping the packet.
+	RejectsDials bool `toml:"rejects_dials" json:"rejects_dials,omitempty"`
+
 	Queue             Duration `toml:"queue"              json:"queue"`
 	CongestionControl string   `toml:"congestion_control" json:"congestion_control"`
 }

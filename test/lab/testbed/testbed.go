@@ -69,7 +69,7 @@ func New(description *scenario.Scenario, parentDirectory, logDirectory string) (
 	}
 	local := network.New(buildNetworkConfig(description.Topology))
 	bed := &Testbed{Scenario: description, Network: local, Directory: directory, builder: local, logDirectory: logDirectory}
-	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.addServiceHosts, local.InstallNeighbors, local.InstallImpairments} {
+	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.addServiceHosts, local.InstallNeighbors, local.InstallImpairments, bed.installFirewalls} {
 		if err := stage(); err != nil {
 			return nil, errors.Join(err, bed.Close())
 		}

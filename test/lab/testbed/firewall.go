@@ -1,0 +1,25 @@
+package testbed
+
+import (
+	"errors"
+
+	"rackswarm/test/lab/network"
+	"rackswarm/test/lab/scenario"
+)
+
+// PeerPort is the port of every server and origin.
+const PeerPort = 7071
+
+// installFirewalls applies scenario.Topology.DialOutOnly. Trackers listen on another port, and stay reachable.
+func (t *Testbed) installFirewalls() (err error) {
+	topology := t.Scenario.Topology
+	for _, node := range t.Nodes {
+		parent := node.Host.Switch
+		for name, inside := range map[string]*network.Switch{node.Name: nil, parent.Name: parent, parent.Site.Name: parent.Site} {
+			if scenario.MatchName(topology.DialOutOnly, name) {
+				err = errors.Join(err, node.Host.BlockInboundConnections(PeerPort, inside, topology.RejectsDials))
+			}
+		}
+	}
+	return err
+}
