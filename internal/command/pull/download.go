@@ -1,18 +1,16 @@
 package pull
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
+	"math"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/storage"
@@ -28,7 +26,7 @@ import (
 )
 
 const (
-	pollInterval     = 50 * time.Millisecond
+	pollInterval     = 20 * time.Millisecond
 	retryInterval    = time.Second
 	progressInterval = 5 * time.Second
 	// stallTimeout is how long no piece arrives before more distant holders become sources.
@@ -42,20 +40,23 @@ var errOfferChanged = errors.New("a holder offers the pieces under another ID")
 type download struct {
 	Config
 
-	release  *record.Release
-	dialer   *transport.Dialer
-	exchange *exchange.Exchange
-	document *content.Document
-	limiter  *rate.Limiter // in bytes; applies the fleet's caps
-	stop     func()
+	release           *record.Release
+	dialer            *transport.Dialer
+	exchange          *exchange.Exchange
+	document          *content.Document
+	self              topology.Member // in its own fleet
+	stop, stopSharing func()
 	// sourcesByLocation also has former sources, whose sessions may continue. Only applySnapshot uses it.
 	sourcesByLocation map[topology.Location]topology.Member
 
 	snapshot           atomic.Pointer[fleetstatus.Snapshot] // nil until the first
 	offered            atomic.Pointer[record.Release]       // release, with the ID under which its pieces are requested
-	snapshotChanged    wakeup.Signal
+	peers              atomic.Pointer[[]topology.Member]    // the other pulls of the site; nil until they are known
+	inputsChanged      wakeup.Signal                        // snapshot or peers
 	stallCount         atomic.Int64
 	sources            atomic.Pointer[[]topology.Member]
+	usedSources        atomic.Pointer[[]topology.Member] // those of sources that are in fleet
+	fleet              *topology.Fleet                   // Only updateSources uses it.
 	isPaused           atomic.Bool
 	isStalled          atomic.Bool
 	addedDistanceCount int                   // by stalls. Only updateSources uses it.
@@ -64,16 +65,17 @@ type download struct {
 	receivedBytes      atomic.Int64
 }
 
-// startDownload follows the holders of release until the caller calls stop.
-func startDownload(ctx context.Context, config Config, dialer *transport.Dialer, trackers *trackerclient.Client, release *record.Release) *download {
-	self := topology.Member{Name: fmt.Sprintf("pull-%016x", rand.Uint64())} //nolint:gosec // The name is not a secret.
+// startDownload follows the holders of release until the caller calls stop. listener may be nil.
+func startDownload(ctx context.Context, config Config, dialer *transport.Dialer, trackers *trackerclient.Client, release *record.Release, listener net.Listener) *download {
+	self := buildSelf(config.Credentials.GetIdentity().NewPullName(), config.Location)
 	d := &download{
-		Config: config, release: release, dialer: dialer, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), snapshotChanged: wakeup.NewSignal(),
+		Config: config, release: release, dialer: dialer, self: self, inputsChanged: wakeup.NewSignal(),
 		sourcesByLocation: map[topology.Location]topology.Member{},
-		exchange:          exchange.New(exchange.Config{Self: self, Dialer: dialer, Logger: config.Logger, IsDownloader: true}),
+		exchange:          exchange.New(exchange.Config{Self: self, Dialer: dialer.WithPullPeers(), Logger: config.Logger, IsGuest: true}),
 	}
 	d.offered.Store(release)
 	d.sources.Store(new([]topology.Member))
+	d.usedSources.Store(new([]topology.Member))
 	d.document = content.ShareReleaseDocument(d.exchange, release.GetID(), release.ManifestDigest, int(release.ManifestSize), nil)
 	d.document.SetDownloading(true)
 
@@ -84,6 +86,9 @@ func startDownload(ctx context.Context, config Config, dialer *transport.Dialer,
 		goroutines.Wait()
 	}
 	goroutines.Go(func() { _ = d.exchange.Run(ctx) }) // It always returns nil.
+	sharingCtx, stopSharing := context.WithCancel(ctx)
+	d.stopSharing = stopSharing
+	goroutines.Go(func() { d.sharePieces(sharingCtx, listener) })
 	goroutines.Go(func() { d.watchHolders(ctx, trackers) })
 	goroutines.Go(func() { d.updateSources(ctx) })
 	for _, asksOrigins := range []bool{false, true} { // A firewall may admit this machine only to the origins.
@@ -96,7 +101,7 @@ func startDownload(ctx context.Context, config Config, dialer *transport.Dialer,
 func (d *download) watchHolders(ctx context.Context, trackers *trackerclient.Client) {
 	storeSnapshot := func(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
 		d.snapshot.Store(snapshot)
-		d.snapshotChanged.Notify()
+		d.inputsChanged.Notify()
 		return false, nil
 	}
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, retryInterval) {
@@ -109,13 +114,13 @@ func (d *download) updateSources(ctx context.Context) {
 	progressAt, progressBytes := time.Now(), int64(0)
 	for {
 		select {
-		case <-d.snapshotChanged:
+		case <-d.inputsChanged:
 		case <-time.After(retryInterval):
 		case <-ctx.Done():
 			return
 		}
-		snapshot := d.snapshot.Load()
-		if snapshot == nil {
+		snapshot, peers := d.snapshot.Load(), d.peers.Load()
+		if snapshot == nil || peers == nil {
 			continue
 		}
 		d.isPaused.Store(snapshot.State.Limits.IsPaused) // Only the servers' rollback is exempt.
@@ -123,11 +128,40 @@ func (d *download) updateSources(ctx context.Context) {
 			progressAt, progressBytes = time.Now(), receivedBytes
 			d.isStalled.Store(false)
 			d.lastError.Store(nil)
+		} else if len(*d.sources.Load()) == 0 {
+			progressAt = time.Now()
 		} else if time.Since(progressAt) > stallTimeout {
 			progressAt = time.Now()
 			d.recordStall()
 		}
-		d.exchange.SetFleet(topology.NewFleet(d.applySnapshot(snapshot), nil))
+		d.updateFleet(snapshot, *peers)
+	}
+}
+
+// updateFleet passes the sources, the other pulls and the caps to the swarm.
+func (d *download) updateFleet(snapshot *fleetstatus.Snapshot, peers []topology.Member) {
+	sources, stallCount, seed := d.applySnapshot(snapshot), int(d.stallCount.Load()), d.Location.Site
+	if stallCount >= maxSharedStallCount {
+		d.stopSharing()
+	}
+	if d.Location.IsCore() { // It has no peers to agree with.
+		seed = d.self.Name
+	}
+	sources = limitSources(sources, d.Location, seed, stallCount)
+	d.usedSources.Store(&sources)
+	d.exchange.SetLimits(d.computeLimits(snapshot), record.Position{})
+	fleet := buildFleet(d.self, selectPeers(d.Location, peers, selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, math.MaxInt)), sources)
+	if d.fleet == nil || !slices.Equal(fleet.ListMembers(), d.fleet.ListMembers()) {
+		d.fleet = fleet
+		d.exchange.SetFleet(fleet)
+	}
+}
+
+// computeLimits caps the pull's rack at the lowest cap on the path from any source, since its fleet has no site links.
+func (d *download) computeLimits(snapshot *fleetstatus.Snapshot) record.Limits {
+	return record.Limits{
+		RackIngressBitsPerSecond: findLowestCap(snapshot.State.Limits, slices.Collect(maps.Values(d.sourcesByLocation)), d.Location),
+		RackEgressBitsPerSecond:  snapshot.State.Limits.RackEgressBitsPerSecond,
 	}
 }
 
@@ -138,7 +172,7 @@ func (d *download) recordStall() {
 	d.isStalled.Store(true)
 }
 
-// applySnapshot stores and returns the sources, and applies their cap. A source that the trackers have lost stays until a stall.
+// applySnapshot stores and returns the sources. A source that the trackers have lost stays until a stall.
 func (d *download) applySnapshot(snapshot *fleetstatus.Snapshot) []topology.Member {
 	previous := *d.sources.Load()
 	keptSources := listUnreachableSources(previous, snapshot.Nodes)
@@ -151,7 +185,6 @@ func (d *download) applySnapshot(snapshot *fleetstatus.Snapshot) []topology.Memb
 	for _, source := range sources {
 		d.sourcesByLocation[source.Location] = source
 	}
-	d.limiter.SetLimit(cmp.Or(rate.Limit(findLowestCap(snapshot.State.Limits, slices.Collect(maps.Values(d.sourcesByLocation)), d.Location))/8, rate.Inf))
 	d.sources.Store(&sources)
 	return sources
 }
@@ -171,7 +204,7 @@ func (d *download) requestRelease(ctx context.Context, asksOrigins bool) {
 		if d.document.GetBytes() != nil && (!d.isStalled.Load() || stallCount == answeredStallCount) {
 			continue
 		}
-		source, isFound := selectNextSource(*d.sources.Load(), asksOrigins, requestCounts)
+		source, isFound := selectNextSource(*d.usedSources.Load(), asksOrigins, requestCounts)
 		if !isFound {
 			continue
 		}
@@ -237,17 +270,17 @@ func (d *download) fetchPieces(ctx context.Context, stored *storage.Release, des
 
 // fetchOfferedPieces is fetchPieces while d.offered is offered.
 func (d *download) fetchOfferedPieces(ctx context.Context, stored *storage.Release, described *manifest.Manifest, offered *record.Release) error {
-	ctx, cancel := context.WithCancel(ctx)
-	id, pieces := content.GetFilesID(offered.GetID()), newPieceWriter(offered, described, stored, func(byteCount int) {
-		d.receivedBytes.Add(int64(byteCount))
-		waitForBytes(ctx, d.limiter, byteCount)
-	})
+	id, pieces := content.GetFilesID(offered.GetID()), newStoredContent(offered, described, stored, func(byteCount int) { d.receivedBytes.Add(int64(byteCount)) })
 	d.isHashing.Store(false)
-	isDownloading := false
+	isDownloading := d.snapshot.Load() != nil && !d.isPaused.Load()
 	d.exchange.AddContent(id, pieces, pieces.getUnneededPieces(), isDownloading)
 	defer d.exchange.RemoveContent(id)
-	defer cancel()
+	hasSeeded := false
 	return d.pollUntilDone(ctx, func() (bool, int64, error) {
+		if !hasSeeded && stored.IsSealed() {
+			hasSeeded = true
+			d.seedPeers(ctx)
+		}
 		if d.offered.Load() != offered {
 			return false, 0, errOfferChanged
 		}

@@ -1,24 +1,17 @@
 package pull
 
 import (
-	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
-	"golang.org/x/time/rate"
 
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/support/wakeup"
 )
 
-const limiterBurstBytes = 1 << 20
-
-// pieceWriter is the write-only exchange.Content of a pull.
-type pieceWriter struct {
+// storedContent is the exchange.Content of a pull.
+type storedContent struct {
 	described *manifest.Manifest
 	stored    *storage.Release
 	onWrite   func(byteCount int)
@@ -27,59 +20,53 @@ type pieceWriter struct {
 	swarmIndexes    []int   // by the manifest's index
 }
 
-func newPieceWriter(release *record.Release, described *manifest.Manifest, stored *storage.Release, onWrite func(byteCount int)) *pieceWriter {
-	w := &pieceWriter{described: described, stored: stored, onWrite: onWrite, swarmIndexes: make([]int, len(described.Pieces))}
+func newStoredContent(release *record.Release, described *manifest.Manifest, stored *storage.Release, onWrite func(byteCount int)) *storedContent {
+	c := &storedContent{described: described, stored: stored, onWrite: onWrite, swarmIndexes: make([]int, len(described.Pieces))}
 	if release.GetID() != release.ManifestDigest {
-		w.manifestIndexes = described.ListExtentPieces()
+		c.manifestIndexes = described.ListExtentPieces()
 	} else {
 		for index := range described.Pieces {
-			w.manifestIndexes = append(w.manifestIndexes, int32(index))
+			c.manifestIndexes = append(c.manifestIndexes, int32(index))
 		}
 	}
-	for swarmIndex, manifestIndex := range slices.Backward(w.manifestIndexes) {
-		w.swarmIndexes[manifestIndex] = swarmIndex
+	for swarmIndex, manifestIndex := range slices.Backward(c.manifestIndexes) {
+		c.swarmIndexes[manifestIndex] = swarmIndex
 	}
-	return w
+	return c
 }
 
 // getUnneededPieces returns the swarm's pieces that are stored, or repeat an earlier one.
-func (w *pieceWriter) getUnneededPieces() *bitset.BitSet {
-	unneeded, held := bitset.New(uint(w.GetPieceCount())).SetAll(), w.stored.GetHeldPieces()
-	for manifestIndex, swarmIndex := range w.swarmIndexes {
+func (c *storedContent) getUnneededPieces() *bitset.BitSet {
+	unneeded, held := bitset.New(uint(c.GetPieceCount())).SetAll(), c.stored.GetHeldPieces()
+	for manifestIndex, swarmIndex := range c.swarmIndexes {
 		unneeded.SetTo(uint(swarmIndex), held.Test(uint(manifestIndex)))
 	}
 	return unneeded
 }
 
-func (w *pieceWriter) translateIndexes(manifestIndexes []int) (swarmIndexes []int) {
+func (c *storedContent) translateIndexes(manifestIndexes []int) (swarmIndexes []int) {
 	for _, index := range manifestIndexes {
-		swarmIndexes = append(swarmIndexes, w.swarmIndexes[index])
+		swarmIndexes = append(swarmIndexes, c.swarmIndexes[index])
 	}
 	return swarmIndexes
 }
 
-func (w *pieceWriter) GetPieceCount() int { return len(w.manifestIndexes) }
+func (c *storedContent) GetPieceCount() int { return len(c.manifestIndexes) }
 
-func (w *pieceWriter) GetPieceSize(index int) int {
-	return w.described.Pieces[w.manifestIndexes[index]].Size
+func (c *storedContent) GetPieceSize(index int) int {
+	return c.described.Pieces[c.manifestIndexes[index]].Size
 }
 
-func (*pieceWriter) ReadPiece(int, []byte) ([]byte, error) { return nil, errors.ErrUnsupported }
+func (c *storedContent) ReadPiece(index int, buffer []byte) ([]byte, error) {
+	piece, err := c.stored.ReadPiece(int(c.manifestIndexes[index]), buffer)
+	return piece.GetBytes(), err
+}
 
-func (w *pieceWriter) WritePiece(index int, data []byte) error {
-	piece, err := w.described.VerifyPiece(int(w.manifestIndexes[index]), data)
+func (c *storedContent) WritePiece(index int, data []byte) error {
+	piece, err := c.described.VerifyPiece(int(c.manifestIndexes[index]), data)
 	if err != nil {
 		return err
 	}
-	defer w.onWrite(len(data))
-	return w.stored.WritePiece(piece)
-}
-
-// waitForBytes returns once limiter admits byteCount, or ctx ends.
-func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) {
-	for byteCount > 0 && ctx.Err() == nil {
-		admittedCount := min(byteCount, limiterBurstBytes)
-		wakeup.Sleep(ctx, limiter.ReserveN(time.Now(), admittedCount).Delay())
-		byteCount -= admittedCount
-	}
+	defer c.onWrite(len(data))
+	return c.stored.WritePiece(piece)
 }

@@ -1,7 +1,8 @@
 // Package pull downloads one release from the swarm into a directory.
 //
 // It reads the signed record and the holders from the trackers as a viewer does, so it never becomes a member.
-// It listens on no port and serves no piece. Run returns after every goroutine has exited, unless the output directory hangs.
+// It is a guest of the swarm, with the exchange and the scheduler of an agent, and shares
+// pieces with the concurrent pulls of its site. Run returns after every goroutine has exited, unless the output directory hangs.
 package pull
 
 import (
@@ -35,9 +36,11 @@ type Config struct {
 	Channel, ReleaseName string
 	OutputDirectory      string
 	Location             topology.Location // of this machine; zero if it is in no site
-	Labels               topology.Labels   // select the variant
-	Progress             io.Writer
-	Logger               *slog.Logger
+	// ListenAddress is where other pulls fetch pieces, if Location has a rack: HOST:PORT, NoListenAddress, or "" for any port.
+	ListenAddress string
+	Labels        topology.Labels // select the variant
+	Progress      io.Writer
+	Logger        *slog.Logger
 }
 
 // Result describes a release that is complete and verified in the output directory.
@@ -95,7 +98,11 @@ func pullRelease(ctx context.Context, config Config) (*Result, error) {
 	}
 	defer output.lock.Close()
 
-	d := startDownload(ctx, config, dialer, trackers, release)
+	listener, err := openListener(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	d := startDownload(ctx, config, dialer, trackers, release, listener)
 	defer d.stop()
 	described, err := d.fetchManifest(ctx)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/storage"
@@ -84,7 +83,7 @@ func TestRepublishedContentIsRequestedUnderTheIDOfItsHolder(t *testing.T) {
 func TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap(t *testing.T) {
 	d := &download{
 		Config:  Config{Location: topology.Location{Site: "ams", Rack: "r2"}},
-		release: &record.Release{ManifestDigest: manifest.Digest{1}}, limiter: rate.NewLimiter(rate.Inf, 1), sourcesByLocation: map[topology.Location]topology.Member{},
+		release: &record.Release{ManifestDigest: manifest.Digest{1}}, sourcesByLocation: map[topology.Location]topology.Member{},
 	}
 	d.sources.Store(new([]topology.Member))
 	holder := topology.Member{Name: "holder", Location: topology.Location{Site: "ams", Rack: "r1"}}
@@ -96,12 +95,12 @@ func TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap(t *testing.
 	}
 	d.isStalled.Store(true)
 	require.Empty(t, d.applySnapshot(snapshot))
-	require.InDelta(t, 100, float64(d.limiter.Limit()), 0)
+	require.EqualValues(t, 800, d.computeLimits(snapshot).RackIngressBitsPerSecond)
 
 	rackPeer := topology.Member{Name: "rack-peer", Location: d.Location}
 	snapshot.Nodes = append(snapshot.Nodes, fleetstatus.NodeStatus{Member: rackPeer, IsReachable: true, Report: snapshot.Nodes[0].Report})
 	require.Equal(t, []topology.Member{rackPeer}, d.applySnapshot(snapshot))
-	require.InDelta(t, 100, float64(d.limiter.Limit()), 0, "the session with the first holder may continue")
+	require.EqualValues(t, 800, d.computeLimits(snapshot).RackIngressBitsPerSecond, "the session with the first holder may continue")
 
 	d.isStalled.Store(false)
 	snapshot.Nodes[0].IsReachable, snapshot.Nodes[1].IsReachable = true, false
@@ -111,7 +110,7 @@ func TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap(t *testing.
 func TestStallThatDropsALostSourceAdmitsOneDistance(t *testing.T) {
 	d := &download{
 		Config:  Config{Location: topology.Location{Site: "ams", Rack: "r1"}},
-		release: &record.Release{ManifestDigest: manifest.Digest{1}}, limiter: rate.NewLimiter(rate.Inf, 1), sourcesByLocation: map[topology.Location]topology.Member{},
+		release: &record.Release{ManifestDigest: manifest.Digest{1}}, sourcesByLocation: map[topology.Location]topology.Member{},
 	}
 	d.sources.Store(new([]topology.Member))
 	holders := []topology.Member{

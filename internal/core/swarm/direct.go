@@ -144,8 +144,6 @@ func (n *Node) countFetchableBytes() (byteCount float64) {
 func (n *Node) checkDirectImport() {
 	d, missingBytes := &n.direct, n.countFetchableBytes()
 	switch elapsed := n.now.Sub(d.periodStartedAt); {
-	case n.IsDownloader:
-		d.isActive, d.trial.allowsTransit, d.backoff = true, true, maxTrialBackoff
 	case !d.isActive && missingBytes == 0:
 		d.resetIfInactive()
 	case d.periodStartedAt.IsZero():

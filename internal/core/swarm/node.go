@@ -32,8 +32,8 @@ type Config struct {
 	Self   topology.Member
 	Random *rand.Rand
 	Tuning *tuning.Parameters // the defaults if nil
-	// IsDownloader is set for a node outside the fleet. It has no neighbors and no scheduler, and always imports directly.
-	IsDownloader bool
+	// IsGuest is set for a node that the real fleet does not know; see guest.go.
+	IsGuest bool
 }
 
 // Node is the swarm state of one agent or origin. It is not safe for concurrent use.
@@ -64,6 +64,8 @@ type Node struct {
 	fetchCounts    map[int]int // by piece index, of any content
 	silenceCount   int         // checks that found a silent source since a lease last completed
 
+	reportingHolders []string // of a guest: those whose Have its scheduler has received
+
 	neighborhood
 	picker
 	follower
@@ -75,6 +77,10 @@ type Node struct {
 func NewNode(config Config) *Node {
 	if config.Tuning == nil {
 		config.Tuning = tuning.GetDefaults()
+	}
+	if config.IsGuest { // A group of only holders would have no scheduler.
+		config.Tuning = new(*config.Tuning)
+		config.Tuning.MaxGroupRackCount = math.MaxInt
 	}
 	return &Node{Config: config, fleet: topology.NewFleet(nil, nil), routes: map[string]route{}, contentsByID: map[ContentID]*content{}, fetchCounts: map[int]int{}}
 }
@@ -158,6 +164,7 @@ func (n *Node) applyEvent(event Event) {
 		// Byte counters are current only now, so only now can a fetch count as silent.
 		if !n.now.Before(n.checkAt) {
 			n.checkAt = n.now.Add(n.Tuning.HeartbeatInterval)
+			n.sendHolderHeartbeats()
 			n.checkFetches()
 			n.checkStarvation()
 			n.updateRequestBias()
@@ -184,6 +191,7 @@ func (n *Node) setFleet(fleet *topology.Fleet) {
 	n.dropUnlistedRoutes()
 	n.updateSubscriptions()
 	n.updateGroup()
+	n.updateGuestScheduler()
 	n.rankCandidacy()
 	if n.scheduler != nil {
 		n.scheduler.SetFleet(n.now, n.fleet)
@@ -196,6 +204,7 @@ func (n *Node) handleMessage(sender string, message *swarmpb.Message) {
 		n.handleSubscribe(sender, kind.Subscribe)
 	case *swarmpb.Message_Have:
 		n.handleHave(sender, kind.Have)
+		n.forwardHolderHave(sender, kind.Have)
 	case *swarmpb.Message_Directive:
 		n.handleDirective(sender, kind.Directive)
 	case *swarmpb.Message_Redirect:

@@ -42,9 +42,12 @@ func (n *Node) sendMessage(receiver string, message *swarmpb.Message) {
 }
 
 func (n *Node) sendDirectly(receiver string, message *swarmpb.Message) {
-	if receiver == n.Self.Name {
+	switch {
+	case receiver == n.Self.Name:
 		n.loopback = append(n.loopback, message)
-	} else {
+	case n.isHolder(receiver):
+		n.sendToHolder(receiver, message)
+	default:
 		n.actions = append(n.actions, SendMessage{Peer: receiver, Message: message})
 	}
 }

@@ -56,7 +56,7 @@ type remoteSource struct {
 // supply gets the time to deliver a new piece. Otherwise a direct import would win every piece of a source
 // that is itself waiting for them, count as a gain, and bring one copy per server.
 func (n *Node) findEligiblePieces(source *remoteSource, c *content, holding *pieceset.Holding) *bitset.BitSet {
-	if n.IsDownloader || !holding.IsIncomplete() {
+	if !holding.IsIncomplete() {
 		return holding.Pieces
 	}
 	return source.samples[0][c]

@@ -41,7 +41,7 @@ func (n *Node) findProvenSource(isEligible func(topology.Member) bool) (_ topolo
 
 // computeSourceCount returns how many sources of class the node subscribes to. A repeated trial searches more widely until a source is fast.
 func (n *Node) computeSourceCount(class sourceClass) int {
-	isRepeated := n.direct.backoff > n.Tuning.ProgressTimeout && !n.IsDownloader
+	isRepeated := n.direct.backoff > n.Tuning.ProgressTimeout
 	if isRepeated && class != classOrigin && !slices.ContainsFunc(n.direct.sources, func(source *remoteSource) bool { return source.depth > 1 }) {
 		return repeatedTrialWidthFactor * sourceCountsByClass[class]
 	}

@@ -8,7 +8,7 @@ import (
 
 // ServerTLSConfig returns a new configuration that accepts only clients of this fleet.
 func (c *Credentials) ServerTLSConfig() *tls.Config {
-	config := c.buildTLSConfig(true)
+	config := c.buildTLSConfig(func(Identity) error { return nil })
 	config.ClientAuth = tls.RequireAnyClientCert // verifyPeer checks it
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return c.getTLSCertificate(), nil
@@ -19,7 +19,21 @@ func (c *Credentials) ServerTLSConfig() *tls.Config {
 // ClientTLSConfig returns a new configuration that accepts only servers of this fleet.
 // A viewer is never a server.
 func (c *Credentials) ClientTLSConfig() *tls.Config {
-	config := c.buildTLSConfig(false)
+	return c.buildClientTLSConfig(Identity.CheckNodeRole)
+}
+
+// PullClientTLSConfig is ClientTLSConfig for fetching pieces, which also accepts another pull as the server.
+func (c *Credentials) PullClientTLSConfig() *tls.Config {
+	return c.buildClientTLSConfig(func(peer Identity) error {
+		if peer.CanPull() {
+			return nil
+		}
+		return peer.CheckNodeRole()
+	})
+}
+
+func (c *Credentials) buildClientTLSConfig(checkRole func(Identity) error) *tls.Config {
+	config := c.buildTLSConfig(checkRole)
 	// Certificates name no host, so verifyPeer replaces the default verification.
 	config.InsecureSkipVerify = true
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -28,10 +42,10 @@ func (c *Credentials) ClientTLSConfig() *tls.Config {
 	return config
 }
 
-func (c *Credentials) buildTLSConfig(isPeerClient bool) *tls.Config {
+func (c *Credentials) buildTLSConfig(checkRole func(Identity) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:       tls.VersionTLS13,
-		VerifyConnection: func(state tls.ConnectionState) error { return c.verifyPeer(state, isPeerClient) },
+		VerifyConnection: func(state tls.ConnectionState) error { return c.verifyPeer(state, checkRole) },
 		// Connections are long-lived, and a resumed session would keep the
 		// certificate from before a renewal.
 		SessionTicketsDisabled: true,
@@ -45,7 +59,7 @@ func (c *Credentials) getTLSCertificate() *tls.Certificate {
 	return &tls.Certificate{Certificate: [][]byte{pair.certificate.Raw}, PrivateKey: pair.privateKey, Leaf: pair.certificate}
 }
 
-func (c *Credentials) verifyPeer(state tls.ConnectionState, isPeerClient bool) error {
+func (c *Credentials) verifyPeer(state tls.ConnectionState, checkRole func(Identity) error) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("peer sent no certificate")
 	}
@@ -54,7 +68,7 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, isPeerClient bool) e
 	if err != nil {
 		return err
 	}
-	if err := identity.CheckNodeRole(); err != nil && !isPeerClient {
+	if err := checkRole(identity); err != nil {
 		return err
 	}
 	if err := checkValidity(certificate, time.Now()); err != nil {

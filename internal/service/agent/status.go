@@ -49,9 +49,9 @@ func (n *node) getReport() fleetstatus.Report {
 	if !report.IsReady {
 		report.Reason = cmp.Or(report.Reason, reasonCatchingUp)
 	}
-	if problem, isUnreachable := n.advertiser.GetProblem(); problem != "" {
+	if problem, isUnreachable := n.advertiser.GetProblem(); problem != "" && (isUnreachable || !n.dialBack.HasAnswered()) {
 		report.Reason = cmp.Or(report.Reason, problem)
-		// An agent that only dials out still gets releases, but such an origin cannot supply one.
+		// An agent still gets releases, but no command can upload to such an origin.
 		report.IsReady = report.IsReady && (!n.config.Self.IsOrigin || !isUnreachable)
 	}
 	return report

@@ -151,10 +151,11 @@ func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection
 		return "", nil, fmt.Errorf("stripe is %d, expected less than %d", hello.GetStripe(), flowcontrol.MaxStripeCount)
 	}
 	connection.hello = &hello
-	if identity := conn.GetPeer(); identity.IsDownloader() { // It must not replace the connections of a member.
-		hello.Sender, hello.SenderAddress = fmt.Sprintf("downloader/%s/%s", identity.Serial, hello.GetSender()), ""
+	checkName := conn.GetPeer().CheckNodeName
+	if conn.GetPeer().CanPull() { // It must not replace the connections of a member, or become one.
+		checkName, hello.SenderAddress = conn.GetPeer().CheckPullName, ""
 	}
-	if err := conn.GetPeer().CheckNodeName(hello.GetSender()); err != nil {
+	if err := checkName(hello.GetSender()); err != nil {
 		return "", nil, err
 	}
 	return hello.GetSender(), connection, nil

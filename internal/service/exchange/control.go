@@ -219,8 +219,8 @@ func (e *Exchange) receiveMessages(session *controlSession, conn *connection) er
 		if err := conn.readMessage(message, maxControlMessageBytes); err != nil {
 			return fmt.Errorf("read control message: %w", err)
 		}
-		if conn.GetPeer().IsDownloader() && message.GetSubscribe() == nil {
-			return errors.New("a downloader sent a control message other than Subscribe")
+		if conn.GetPeer().CanPull() && !e.config.IsGuest && message.GetSubscribe() == nil {
+			return errors.New("a pull sent a control message other than Subscribe")
 		}
 		e.mutex.Lock()
 		if e.sessions[session.peer] == session {

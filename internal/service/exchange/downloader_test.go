@@ -19,7 +19,10 @@ func (f *testFleet) newDialerWithRole(role credentials.Role) *transport.Dialer {
 func TestDownloaderGetsPiecesAndViewerDoesNot(t *testing.T) {
 	for role, expected := range map[credentials.Role]swarm.Outcome{credentials.RoleDownloader: swarm.OutcomeStored, credentials.RoleViewer: swarm.OutcomeUnreachable} {
 		fleet := newTestFleet(t)
-		source, sink := fleet.startNode("source"), fleet.startNode("sink", func(config *Config) { config.Dialer = fleet.newDialerWithRole(role) })
+		source, sink := fleet.startNode("source"), fleet.startNode("sink", func(config *Config) {
+			config.Dialer = fleet.newDialerWithRole(role)
+			config.Self.Name = config.Dialer.GetCredentials().GetIdentity().NewPullName()
+		})
 		sink.shareContent(source.shareContent(generatePieces(1, smallPieceBytes, 0xff), true).pieces, false)
 		require.Equal(t, expected, sink.fetchPiece("source", 0, true).Outcome, role)
 	}
@@ -29,11 +32,13 @@ func TestDownloaderCannotSendSchedulingMessagesAsAMember(t *testing.T) {
 	fleet := newTestFleet(t)
 	node := fleet.startNode("node")
 	fleet.dialer = fleet.newDialerWithRole(credentials.RoleDownloader)
-	conn := fleet.dialWithHello(node, controlProtocol, &exchangepb.Hello{Version: protocolVersion, Sender: "member", Recipient: "node"})
+	refused := fleet.dialWithHello(node, controlProtocol, &exchangepb.Hello{Version: protocolVersion, Sender: "member", Recipient: "node"})
+	require.Error(t, refused.ReadMessage(new(exchangepb.HelloReply), maxHelloBytes))
+
+	name := fleet.dialer.GetCredentials().GetIdentity().NewPullName()
+	conn := fleet.dialWithHello(node, controlProtocol, &exchangepb.Hello{Version: protocolVersion, Sender: name, Recipient: "node"})
 	require.NoError(t, conn.WriteMessage(&swarmpb.Message{Kind: &swarmpb.Message_Directive{Directive: &swarmpb.Directive{}}}))
-	event := receiveValue(t, node.control)
-	require.IsType(t, swarm.PeerDisconnected{}, event)
-	require.NotEqual(t, swarm.PeerDisconnected{Peer: "member"}, event)
+	require.Equal(t, swarm.PeerDisconnected{Peer: name}, receiveValue(t, node.control))
 }
 
 func TestDisconnectPeerFreesTheConnectionsOfTheSource(t *testing.T) {

@@ -51,8 +51,8 @@ type Config struct {
 	// It saves the codec's CPU time but sends weights at full size, without
 	// deltas, so it is meant for measuring that gain (journal/exchange-runtime.md).
 	IsCompressionDisabled bool
-	// IsDownloader is swarm.Config.IsDownloader.
-	IsDownloader bool
+	// IsGuest is swarm.Config.IsGuest.
+	IsGuest bool
 }
 
 // stateMachine is the part of swarm.Node that an Exchange drives.
@@ -113,7 +113,7 @@ type Exchange struct {
 // New returns an Exchange that shares no content yet. The caller must call Run.
 func New(config Config) *Exchange {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // Peer choice is not a secret.
-	return newExchange(config, swarm.NewNode(swarm.Config{Self: config.Self, Random: random, IsDownloader: config.IsDownloader}))
+	return newExchange(config, swarm.NewNode(swarm.Config{Self: config.Self, Random: random, IsGuest: config.IsGuest}))
 }
 
 func newExchange(config Config, node stateMachine) *Exchange {

@@ -31,6 +31,7 @@ import (
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/eventlog"
+	"rackswarm/internal/service/rendezvous"
 	"rackswarm/internal/service/trackergroup"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
@@ -184,6 +185,7 @@ func (t *Tracker) Register(server *transport.Server) {
 	t.handshakes = queue
 	server.SetHandshakeQueue(queue)
 	server.HandleStream(trackerpb.StreamProtocol, t.serveSession)
+	rendezvous.Register(server)
 	server.HandleHTTP(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == trackerpb.PathHistory { // an idle connection from each node would double their number
 			response.Header().Set("Connection", "close")

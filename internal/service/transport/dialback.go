@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,6 +40,7 @@ type DialBack struct {
 	server      *Server
 	sendRequest func(address, token string)
 	requests    chan dialBackRequest
+	hasAnswered atomic.Bool
 
 	mutex            sync.Mutex
 	targetsByAddress map[string]*dialBackTarget
@@ -84,6 +86,9 @@ func (b *DialBack) QueueRequest(address, token string) {
 	}
 }
 
+// HasAnswered reports whether a peer has used a connection that it requested from this node.
+func (b *DialBack) HasAnswered() bool { return b.hasAnswered.Load() }
+
 // Run answers requests until ctx ends, and returns once their connections are closed.
 func (b *DialBack) Run(ctx context.Context) {
 	var connections sync.WaitGroup
@@ -119,6 +124,7 @@ func (b *DialBack) answerRequest(ctx context.Context, request dialBackRequest) e
 		return err
 	}
 	conn.protocol = protocol.GetValue()
+	b.hasAnswered.Store(true)
 	b.server.dispatchConnection(ctx, conn)
 	return nil
 }

@@ -26,6 +26,7 @@ type Dialer struct {
 	httpClient *http.Client
 	// extraProtocols follow the requested one in each ClientHello.
 	extraProtocols []string
+	acceptsPulls   bool
 	dialBack       *DialBack // nil if only direct connections are made
 }
 
@@ -42,6 +43,11 @@ func (d *Dialer) WithLowPriority() *Dialer {
 	derived := &Dialer{trusted: d.trusted, resolver: d.resolver, tcp: d.tcp, extraProtocols: []string{backgroundProtocol}}
 	derived.httpClient = derived.newHTTPClient()
 	return derived
+}
+
+// WithPullPeers returns a Dialer whose streams may also lead to another pull. It has no HTTP client, and needs no Close of its own.
+func (d *Dialer) WithPullPeers() *Dialer {
+	return &Dialer{trusted: d.trusted, resolver: d.resolver, tcp: d.tcp, acceptsPulls: true}
 }
 
 func (d *Dialer) newHTTPClient() *http.Client {
@@ -84,6 +90,9 @@ func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Con
 // openStream authenticates socket, and closes it on failure.
 func (d *Dialer) openStream(ctx context.Context, socket net.Conn, address, protocol string) (*Conn, error) {
 	config := d.trusted.ClientTLSConfig()
+	if d.acceptsPulls {
+		config = d.trusted.PullClientTLSConfig()
+	}
 	config.NextProtos = append(listOfferedProtocols(protocol), d.extraProtocols...)
 	conn, err := performHandshake(ctx, socket, d.trusted, tls.Client, config)
 	if err != nil {
