@@ -25,6 +25,13 @@ func (s *server) eraseDisk() {
 
 func (s *server) hasAllPieces(c *content) bool { return s.held[c.id] != nil && s.held[c.id].All() }
 
+func (s *server) hasRequestedPieces(c *content) bool {
+	if requested := c.requests[s.Name].Pieces; requested != nil {
+		return s.held[c.id].IsSuperSet(requested)
+	}
+	return s.hasAllPieces(c)
+}
+
 func (s *server) isSubscribed(r *release) bool {
 	return r.subscribers == nil || s.IsOrigin || scenario.MatchName(r.subscribers, s.Name)
 }
@@ -71,6 +78,7 @@ func (s *server) shareContent(c *content) {
 	s.handleEvent(swarm.ContentAdded{
 		Content: c.id, PieceCount: c.pieceCount, SizeBytes: int64(c.pieceCount) * int64(c.pieceBytes),
 		Held: s.held[c.id].Clone(), IsDownloading: s.canDownload(), UnknownPieceCount: c.pieceCount - c.knownCount, BaseRank: s.getBaseRank(c),
+		Request: c.requests[s.Name],
 	})
 }
 
@@ -96,7 +104,7 @@ func (s *server) learnHashes(c *content) {
 }
 
 func (s *server) recordCompletion(c *content) {
-	if s.hasAllPieces(c) && s.completedAt[c] == 0 {
+	if s.hasRequestedPieces(c) && s.completedAt[c] == 0 {
 		s.completedAt[c] = s.now
 	}
 }

@@ -43,6 +43,8 @@ type content struct {
 
 	parent    *content // nil unless the release is derived
 	unchanged *bitset.BitSet
+
+	requests map[string]swarm.Request // by server; the others request every piece
 }
 
 type release struct {

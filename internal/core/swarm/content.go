@@ -26,8 +26,8 @@ type content struct {
 	pieceset.Holding
 
 	id           ContentID
-	missingCount int
-	// unneeded is Pieces, plus the pieces of fetches that are not late.
+	missingCount int // of the requested pieces
+	// unneeded is Pieces and Skipped, plus the pieces of fetches that are not late.
 	unneeded *bitset.BitSet
 	// firstMissing is a lower bound on the first piece that is not held.
 	firstMissing uint
@@ -58,8 +58,9 @@ func (n *Node) addContent(event ContentAdded) {
 			Pieces: held, SizeBytes: uint64(event.SizeBytes), KnownCount: uint(max(event.PieceCount-event.UnknownPieceCount, 0)),
 			IsDownloading: event.IsDownloading, BaseRank: event.BaseRank,
 		},
-		id: event.Content, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
+		id: event.Content,
 	}
+	n.applyRequest(c, event.Request)
 	n.contents, n.contentsByID[c.id] = append(n.contents, c), c
 	if event.UnknownPieceCount > 0 {
 		n.draftAddedAt = n.now
@@ -115,14 +116,17 @@ func (n *Node) addPiece(c *content, piece int) {
 	}
 	c.Pieces.Set(uint(piece))
 	c.unneeded.Set(uint(piece))
-	c.missingCount--
+	isRequested := c.IsRequested(uint(piece))
+	if isRequested {
+		c.missingCount--
+	}
 	c.pieceInterval, c.progressAt = c.pieceInterval+(min(n.now.Sub(c.progressAt), n.Tuning.MaxDelay)-c.pieceInterval)/8, n.now
 	if n.fetchCounts[piece] > 0 {
 		n.cancelFetches(func(f *fetch) bool { return f.Piece == piece && f.content == c })
 	}
 	n.forScheduler.addPiece(c, piece)
 	n.queueHave(c, piece)
-	if c.missingCount == 0 {
+	if isRequested && c.missingCount == 0 {
 		// The scheduler must learn that this node can no longer import.
 		n.forScheduler.getChange(c.id).isReplaced = true
 		n.listDownloads()
@@ -137,8 +141,10 @@ func (n *Node) losePieces(id ContentID, pieces []int) {
 	for _, piece := range pieces {
 		if c.containsPiece(piece) && c.Pieces.Test(uint(piece)) {
 			c.Pieces.Clear(uint(piece))
-			c.unneeded.Clear(uint(piece))
-			c.missingCount++
+			if c.IsRequested(uint(piece)) {
+				c.unneeded.Clear(uint(piece))
+				c.missingCount++
+			}
 		}
 	}
 	c.firstMissing = 0
@@ -168,7 +174,7 @@ func (n *Node) listDownloads() {
 		n.direct.resetIfInactive()
 	}
 	slices.SortStableFunc(n.downloads, func(a, b *content) int {
-		return cmp.Compare(int64(a.missingCount)*a.getPieceBytes(), int64(b.missingCount)*b.getPieceBytes())
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(int64(a.missingCount)*a.getPieceBytes(), int64(b.missingCount)*b.getPieceBytes()))
 	})
 }
 
@@ -246,7 +252,7 @@ func (n *Node) ExplainStall(now time.Time, id ContentID) string {
 	if index := slices.IndexFunc(n.fetches, func(f *fetch) bool { return f.content == c }); index >= 0 {
 		return fmt.Sprintf("waiting for a slow transfer from %q", n.fetches[index].Peer)
 	}
-	if piece, _ := c.Pieces.NextClear(0); piece >= c.KnownCount {
+	if piece, _ := c.GetUnneeded().NextClear(0); piece >= c.KnownCount {
 		return fmt.Sprintf("waiting for the hashes of %d pieces", c.Pieces.Len()-c.KnownCount)
 	}
 	if !n.isSchedulerResponsive(now) {

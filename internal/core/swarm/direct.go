@@ -134,7 +134,7 @@ func (n *Node) recordCompletedLease(f *fetch) {
 func (n *Node) countFetchableBytes() (byteCount float64) {
 	for _, c := range n.downloads {
 		if c.KnownCount > 0 {
-			byteCount += float64(c.KnownCount-c.Pieces.Rank(c.KnownCount-1)) * float64(c.getPieceBytes())
+			byteCount += float64(c.KnownCount-c.GetUnneeded().Rank(c.KnownCount-1)) * float64(c.getPieceBytes())
 		}
 	}
 	return byteCount

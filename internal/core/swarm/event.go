@@ -48,6 +48,7 @@ type ContentAdded struct {
 	SizeBytes     int64 // sum of the piece sizes
 	Held          *bitset.BitSet
 	IsDownloading bool // false: serve only
+	Request       Request
 	// UnknownPieceCount is the number of trailing pieces whose hashes the node
 	// does not know yet. It fetches none of them until HashesLearned.
 	UnknownPieceCount int

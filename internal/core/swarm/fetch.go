@@ -51,7 +51,7 @@ func (n *Node) startFetch(c *content, piece int, source string, r *neighbor, que
 
 // releasePiece lets another fetch take f's piece.
 func (n *Node) releasePiece(f *fetch) {
-	if !f.isLate && !f.content.Pieces.Test(uint(f.Piece)) {
+	if !f.isLate && f.content.NeedsPiece(uint(f.Piece)) {
 		f.content.unneeded.Clear(uint(f.Piece))
 		n.needsPick = true
 	}

@@ -109,13 +109,15 @@ func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 	switch {
 	case r.failureCount > 0 || !r.resubscribeAt.IsZero() || n.isSlowNeighbor(r):
 		return false
+	case holding != nil && !holding.Covers(&c.Request): // The search passes, and subscribes to, every member that may import a piece for this node.
+		return false
 	case holding == nil && r.inventory.HasSnapshot():
 		return n.now.Sub(c.startedAt) < n.Tuning.ReadyTimeout/2
 	case holding != nil && c.Pieces.IsSuperSet(holding.Pieces) && holding.Pieces.Count()+max(uint(minJoinerLagBytes/c.getPieceBytes()), c.Pieces.Len()/8) < c.Pieces.Count():
 		return false
 	}
 	timeout := time.Duration(1+skipCount) * max(n.computeTimeout(), tuning.ScaleDuration(c.pieceInterval, n.Tuning.LateFactor))
-	return min(n.now.Sub(r.heardAt), n.now.Sub(c.startedAt)) < timeout || (holding != nil && !c.Pieces.IsSuperSet(holding.Pieces))
+	return min(n.now.Sub(r.heardAt), n.now.Sub(c.startedAt)) < timeout || (holding != nil && c.needsAnyOf(holding.Pieces))
 }
 
 // isUnreachableNeighbor reports whether r has long left a subscription unanswered. It then has no fetch that could fail.
@@ -127,7 +129,7 @@ func (n *Node) isUnreachableNeighbor(r *neighbor) bool {
 func (n *Node) hasWorkingNeighbor(c *content) bool {
 	return slices.ContainsFunc(n.neighbors, func(r *neighbor) bool {
 		holding := r.findHolding(c)
-		return r.failureCount == 0 && holding != nil && !c.Pieces.IsSuperSet(holding.Pieces)
+		return r.failureCount == 0 && holding != nil && c.needsAnyOf(holding.Pieces)
 	})
 }
 

@@ -137,6 +137,8 @@ func (n *Node) applyEvent(event Event) {
 		n.removeContent(event.Content)
 	case DownloadingChanged:
 		n.setDownloading(event.Content, event.IsDownloading)
+	case RequestChanged:
+		n.changeRequest(event)
 	case HashesLearned:
 		n.learnHashes(event.Content, event.KnownPieceCount)
 	case BaseChanged:

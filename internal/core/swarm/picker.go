@@ -74,7 +74,7 @@ func (n *Node) updateRequestBias() {
 	var totalSeconds, neighborCount float64
 	for _, r := range n.listSuppliers(c) {
 		seconds := secondsPerPiece * (float64(r.findHolding(c).Pieces.Count()) - float64(c.Pieces.Count()))
-		if r.failureCount == 0 && math.Abs(seconds) < maxComparableLag.Seconds() {
+		if r.failureCount == 0 && c.Skipped == nil && math.Abs(seconds) < maxComparableLag.Seconds() {
 			totalSeconds, neighborCount = totalSeconds+seconds, neighborCount+1
 		}
 	}

@@ -69,7 +69,7 @@ func (n *Node) sampleRemotePieces(source *remoteSource) {
 	}
 	sample := map[*content]*bitset.BitSet{}
 	for _, c := range n.downloads {
-		if holding := source.findHolding(c); holding != nil && !c.Pieces.IsSuperSet(holding.Pieces) {
+		if holding := source.findHolding(c); holding != nil && c.needsAnyOf(holding.Pieces) {
 			if c.offeredAt = n.now; holding.IsIncomplete() {
 				sample[c], source.usedAt = holding.Pieces.Clone(), n.now.Add(regularSupplyDelay)
 			}

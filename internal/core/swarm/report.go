@@ -202,7 +202,7 @@ func (n *Node) executeLease(transfer Transfer, queueBudgetBytes int) {
 	c := n.contentsByID[transfer.Content]
 	_, isKnown := n.fleet.FindMember(transfer.Peer)
 	switch {
-	case c == nil || !c.IsDownloading || uint(transfer.Piece) >= c.KnownCount || c.Pieces.Test(uint(transfer.Piece)):
+	case c == nil || !c.IsDownloading || uint(transfer.Piece) >= c.KnownCount || !c.NeedsPiece(uint(transfer.Piece)):
 		n.addResult(transfer, &swarmpb.Result{Status: swarmpb.Status_STATUS_DECLINED})
 	case !isKnown || transfer.Peer == n.Self.Name || n.now.Before(n.suspendedUntil):
 		n.addResult(transfer, &swarmpb.Result{Status: swarmpb.Status_STATUS_INTERRUPTED})

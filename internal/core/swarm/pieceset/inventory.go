@@ -19,6 +19,8 @@ const (
 
 // A Holding is what one node or site has of one content.
 type Holding struct {
+	Request
+
 	Pieces        *bitset.BitSet
 	EndPiece      uint // above the highest of Pieces; set by an Inventory only
 	SizeBytes     uint64
@@ -34,8 +36,8 @@ type Holding struct {
 	DeferredStripes uint8 // one bit for each stripe that the group gets from others than the receiver
 }
 
-// IsIncomplete reports whether the holder is downloading, and lacks a piece.
-func (h *Holding) IsIncomplete() bool { return h.IsDownloading && !h.Pieces.All() }
+// IsIncomplete reports whether the holder is downloading, and needs a piece.
+func (h *Holding) IsIncomplete() bool { return h.IsDownloading && h.CountNeeded() > 0 }
 
 // GetFraction returns the share of the pieces that the holder has.
 func (h *Holding) GetFraction() float64 {
@@ -90,9 +92,13 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 		i.removeHolding(id)
 	}
 	if count > 0 && count <= MaxPieceCount && i.pieceCount+count <= MaxTotalPieceCount && len(i.holdings) < MaxContentCount {
+		skipped, err := decodeSkipped(entry.GetSkippedRuns(), count)
+		if err != nil {
+			return nil
+		}
 		i.pieceCount += count
 		i.holdings[id] = &Holding{
-			Pieces: bitset.New(count), SizeBytes: entry.GetSizeBytes(),
+			Request: Request{Skipped: skipped}, Pieces: bitset.New(count), SizeBytes: entry.GetSizeBytes(),
 			IsDownloading: entry.GetIsDownloading(), BaseRank: int(entry.GetBaseRank()), HasSeed: entry.GetHasSeed(),
 			SourceSites: entry.GetSourceSites(),
 		}
@@ -103,6 +109,7 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 	}
 	holding.KnownCount = holding.Pieces.Len() - min(uint(entry.GetUnknownPieceCount()), holding.Pieces.Len())
 	holding.OfferLimit, holding.IsSeedExhausted = int(entry.GetOfferLimit()), entry.GetIsSeedExhausted()
+	holding.Priority = entry.GetPriority()
 	holding.DeferredStripes, holding.EntryStallCount = uint8(entry.GetDeferredStripes()), entry.GetEntryStallCount()
 	if errors.Join(ApplyRuns(holding.Pieces, entry.GetRuns(), true), ApplyRuns(holding.Pieces, entry.GetRemovedRuns(), false)) != nil {
 		i.removeHolding(id)
@@ -123,7 +130,9 @@ func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
 	entry := EncodeDelta(content, h, Encode(h.Pieces.EachSet()))
 	entry.PieceCount, entry.SizeBytes = uint32(h.Pieces.Len()), h.SizeBytes
 	entry.IsDownloading, entry.BaseRank, entry.HasSeed = h.IsDownloading, uint32(h.BaseRank), h.HasSeed
-	entry.SourceSites = h.SourceSites
+	if entry.SourceSites = h.SourceSites; h.Skipped != nil {
+		entry.SkippedRuns = Encode(h.Skipped.EachSet())
+	}
 	return entry
 }
 
@@ -131,6 +140,6 @@ func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
 func EncodeDelta(content uint64, h *Holding, runs []uint32) *swarmpb.Holdings {
 	return &swarmpb.Holdings{
 		Content: content, Runs: runs, UnknownPieceCount: uint32(h.Pieces.Len() - h.KnownCount), OfferLimit: uint32(h.OfferLimit),
-		IsSeedExhausted: h.IsSeedExhausted, DeferredStripes: uint32(h.DeferredStripes), EntryStallCount: h.EntryStallCount,
+		IsSeedExhausted: h.IsSeedExhausted, DeferredStripes: uint32(h.DeferredStripes), EntryStallCount: h.EntryStallCount, Priority: h.Priority,
 	}
 }

@@ -24,16 +24,13 @@ type pass struct {
 
 // newPass prepares the pass of c, one of the active contents.
 func (s *Scheduler) newPass(c *content, active []*content) *pass {
-	isFarSmaller := func(a, b *content) bool {
-		return a.missingBytes > 0 && a.missingBytes*s.Tuning.UrgentRatio < b.missingBytes
-	}
 	urgentBytes := 0.0
 	if len(active) > 1 {
-		urgentBytes = s.sumTransferBytes(func(t *transfer) bool { return t.lateAt.IsZero() && isFarSmaller(t.content, c) })
+		urgentBytes = s.sumTransferBytes(func(t *transfer) bool { return t.lateAt.IsZero() && s.isFarMoreUrgent(t.content, c) })
 	}
 	return &pass{
 		Scheduler: s, content: c, piecesAboveRank: map[rankQuery]*bitset.BitSet{},
-		isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes, meanExportCount: c.computeMeanExportCount(),
+		isUrgent: s.isFarMoreUrgent(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes, meanExportCount: c.computeMeanExportCount(),
 	}
 }
 

@@ -28,7 +28,7 @@ func (p *pass) canExtendBatch(first *transfer, piece uint) bool {
 		return false
 	}
 	if m := first.importer; m != nil {
-		if h := m.findHolding(p.content); m.imports.failureCount > 0 || first.path.failureCount > 0 || piece >= h.KnownCount || h.Pieces.Test(piece) {
+		if h := m.findHolding(p.content); m.imports.failureCount > 0 || first.path.failureCount > 0 || piece >= h.KnownCount || !h.NeedsPiece(piece) {
 			return false
 		}
 	}

@@ -60,7 +60,7 @@ func (s *Scheduler) blocksRack(c *content, supplier, waiter *rackContent) bool {
 	overdue := c.scratch
 	c.samples[0].Copy(overdue)
 	overdue.InPlaceIntersection(supplier.Pieces)
-	if overdue.InPlaceDifference(waiter.Pieces); overdue.None() {
+	if overdue.InPlaceDifference(waiter.GetUnneeded()); overdue.None() {
 		return false
 	}
 	supplyRate := 0.0

@@ -22,6 +22,7 @@ type content struct {
 	isActive     bool // a rack or a remote site needs pieces
 	isChanged    bool // since the last pass
 	missingBytes float64
+	priority     uint32
 	scratch      *bitset.BitSet
 	stripeSets   map[uint8]*bitset.BitSet // caches getStripePieces
 
@@ -49,7 +50,7 @@ type receiver struct {
 	yieldsSeed bool
 
 	// Computed in each pass.
-	coveredCount uint // of Pieces and pending
+	coveredCount uint // of Pieces, Skipped and pending
 	firstMissing uint
 	isIdle       bool // pending is empty
 }
@@ -62,9 +63,10 @@ func newReceiver(c *content, holding *pieceset.Holding) receiver {
 }
 
 func (r *receiver) updateProgress() {
-	r.coveredCount = r.Pieces.UnionCardinality(r.pending)
+	unneeded := r.GetUnneeded()
+	r.coveredCount = unneeded.UnionCardinality(r.pending)
 	r.isIdle = r.pending.None()
-	r.firstMissing, _ = r.Pieces.NextClear(0)
+	r.firstMissing, _ = unneeded.NextClear(0)
 }
 
 // applyHoldings applies an entry of m's report, which its inventory already reflects.
@@ -169,11 +171,11 @@ func (s *Scheduler) refreshContent(c *content) {
 		s.detectUnreplicatedPieces(c, state)
 		s.updateReadiness(c, state)
 		state.updateProgress()
-		state.IsDownloading = len(state.importers) > 0 && !state.Pieces.All()
+		state.IsDownloading = len(state.importers) > 0 && state.CountNeeded() > 0
 		// A suspected member may hold the only copy of a piece that the others lack.
 		c.isActive = c.isActive || state.IsDownloading || state.hasUnresolvedSuspect
 		if state.IsDownloading {
-			c.missingBytes = max(c.missingBytes, float64(c.pieceCount-state.Pieces.Count())*c.pieceBytes)
+			c.missingBytes = max(c.missingBytes, float64(state.CountNeeded())*c.pieceBytes)
 		}
 	}
 	for _, state := range c.sites {
@@ -182,6 +184,7 @@ func (s *Scheduler) refreshContent(c *content) {
 			c.isActive, c.missingBytes = true, max(c.missingBytes, float64(c.pieceCount-state.coveredCount)*c.pieceBytes)
 		}
 	}
+	c.updatePriority()
 	c.detectOutpacedRacks()
 	c.recordLateStarts()
 	s.updateDemand(c)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -110,7 +111,7 @@ func (c *content) updateCoverage() {
 			}
 		}
 		if !state.hasUnreplicatedPieces && state.IsDownloading {
-			for index, word := range held {
+			for index, word := range state.GetUnneeded().Words() {
 				needed[index] |= ^word
 			}
 		}
@@ -129,9 +130,17 @@ func (c *content) updateCoverage() {
 
 // requestMissingPieces withdraws from the advertisement what a rack lacks and the site does not cover.
 func (d *demand) requestMissingPieces(state *rackContent) {
-	unneeded, held, pending := d.advertised.Pieces.Words(), state.Pieces.Words(), state.pending.Words()
+	unneeded, held, pending := d.advertised.Pieces.Words(), state.GetUnneeded().Words(), state.pending.Words()
+	remainingCount := state.computeRequestHorizon()
 	for index, expected := range d.covered.Words() {
-		unneeded[index] &= expected | held[index] | pending[index]
+		needed := ^(expected | held[index] | pending[index])
+		for range bits.OnesCount64(needed) - remainingCount {
+			needed &^= 1 << (bits.Len64(needed) - 1)
+		}
+		unneeded[index] &^= needed
+		if remainingCount -= bits.OnesCount64(needed); remainingCount == 0 {
+			return
+		}
 	}
 }
 

@@ -91,7 +91,7 @@ func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 		if maxPortLoad < math.MaxInt {
 			cost.excessCount = max(p.computePortLoad(h.member)-maxPortLoad, 0)
 		}
-		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
+		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && h.NeedsPiece(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
 			best, lowestCost = h.member, cost
 		}
 	}

@@ -137,7 +137,7 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*groupContent) bo
 
 // needsPiece reports whether state's rack needs piece from another site.
 func (c *content) needsPiece(state *rackContent, piece uint) bool {
-	return piece < state.KnownCount && !c.advertised.Pieces.Test(piece) && !state.Pieces.Test(piece) && !state.pending.Test(piece)
+	return piece < state.KnownCount && !c.advertised.Pieces.Test(piece) && state.NeedsPiece(piece) && !state.pending.Test(piece)
 }
 
 // countDistantImports returns the running imports from sites that are not nearest.

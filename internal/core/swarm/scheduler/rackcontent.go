@@ -126,12 +126,13 @@ func (s *Scheduler) refreshRack(c *content, state *rackContent) {
 	if state.hasUnreplicatedPieces && len(seeds) == 1 {
 		state.seed = seeds[0].member
 	}
+	state.uniteRequests(holders)
 	s.chooseImporters(state, holders)
 	s.chooseSources(c, state, holders)
 	s.collectPieces(c, state, holders)
 }
 
-// chooseImporters takes the downloading members that are like the most preferred one.
+// chooseImporters takes the downloading members that are like the most preferred one, for each request that differs.
 // A suspected member imports alone, since it may be unable to share with another.
 func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
 	state.importers, state.BaseRank = state.importers[:0], 0
@@ -143,13 +144,14 @@ func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
 		if !h.isResponsive || !h.IsIncomplete() || h.member == state.seed {
 			continue
 		}
+		coveringCount := state.countCoveringImporters(h)
 		if len(state.importers) == 0 {
 			state.BaseRank = h.BaseRank
-		} else if !h.isHealthy() || len(state.importers) == state.rack.getGatewayCount() {
-			return
+		} else if coveringCount > 0 && (!h.isHealthy() || coveringCount >= state.rack.getGatewayCount()) {
+			continue
 		}
-		if state.hasMixedBases = h.BaseRank != state.BaseRank; state.hasMixedBases && !state.hasMixedImporters {
-			return
+		if state.hasMixedBases = h.BaseRank != state.BaseRank; coveringCount > 0 && state.hasMixedBases && !state.hasMixedImporters {
+			continue
 		}
 		state.importers = append(state.importers, h)
 	}
@@ -160,7 +162,7 @@ func (state *rackContent) countMissingPieces() uint {
 	if !state.IsDownloading || state.KnownCount == 0 {
 		return 0
 	}
-	return state.KnownCount - state.Pieces.Rank(state.KnownCount-1)
+	return state.KnownCount - state.GetUnneeded().Rank(state.KnownCount-1)
 }
 
 // checkImporters decides whether the holders of the rack's delta base are too slow to be its only importers.

@@ -350,7 +350,8 @@ func (site *remoteGroup) advertiseContent(c *content, needsProgress bool) {
 		!slices.Equal(sent.SourceSites, current.SourceSites) {
 		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
 	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount ||
-		sent.IsSeedExhausted != current.IsSeedExhausted || sent.DeferredStripes != current.DeferredStripes || sent.EntryStallCount != current.EntryStallCount {
+		sent.IsSeedExhausted != current.IsSeedExhausted || sent.DeferredStripes != current.DeferredStripes || sent.EntryStallCount != current.EntryStallCount ||
+		sent.Priority != current.Priority {
 		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))
 		entry.RemovedRuns = pieceset.Encode(sent.Pieces.Difference(current.Pieces).EachSet())
 		site.addHoldings(entry)

@@ -25,7 +25,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -205,7 +204,7 @@ func (s *Scheduler) runPass() {
 		}
 	}
 	s.isActive = len(active) > 0 || s.transfers.count > 0 || len(s.permitQueue) > 0 || s.now.Before(s.activeUntil)
-	slices.SortStableFunc(active, func(a, b *content) int { return cmp.Compare(a.missingBytes, b.missingBytes) })
+	slices.SortStableFunc(active, compareUrgency)
 	for _, c := range active {
 		if !s.isAwaitingLeader() {
 			s.newPass(c, active).assignTransfers()

@@ -47,7 +47,7 @@ func (s *Scheduler) checkSlowMembers(c *content, state *rackContent) {
 	}
 	// A member that already held the imports is not slow.
 	slowMembers = slices.DeleteFunc(slowMembers, func(m *member) bool {
-		return !hasFastMember || float64(state.Pieces.DifferenceCardinality(m.findHolding(c).Pieces)) < 2*minGain
+		return !hasFastMember || float64(state.Pieces.DifferenceCardinality(m.findHolding(c).GetUnneeded())) < 2*minGain
 	})
 	for _, m := range slowMembers {
 		m.slowUntil = s.now.Add(slowMemberPeriod)

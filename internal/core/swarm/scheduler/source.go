@@ -17,7 +17,7 @@ const (
 	maxExcessCopies = 0.05
 )
 
-const maxExcludedSetCount = 5
+const maxExcludedSetCount = 6
 
 // chooseSource returns a transfer to r from a rack that isEligible accepts, or nil if none has room and a piece.
 // It prefers a reliable member, then the least loaded rack, then the member with the lowest gatewayCost.
@@ -143,7 +143,9 @@ func (p *pass) collectDistantCandidates(state *rackContent, source holder, r *re
 }
 
 func (p *pass) appendExcludedSets(excluded []*bitset.BitSet, source holder, r *receiver) []*bitset.BitSet {
-	excluded = append(excluded, r.Pieces, r.pending)
+	if excluded = append(excluded, r.Pieces, r.pending); r.Skipped != nil {
+		excluded = append(excluded, r.Skipped)
+	}
 	if r.DeferredStripes != 0 && (!r.isSibling || !p.findRack(source.rack).hasSpareEgress()) {
 		excluded = append(excluded, p.getStripePieces(r.DeferredStripes))
 	}

@@ -22,7 +22,7 @@ func (s *Scheduler) setStarvedContents(m *member, ids []uint64) {
 // lacksAnyOf reports whether pieces has one that h lacks and knows the hash of.
 func (h holder) lacksAnyOf(pieces *bitset.BitSet) bool {
 	var candidates pieceset.Candidates
-	return candidates.CollectPieces(pieces, 0, h.KnownCount, 0, h.Pieces)
+	return candidates.CollectPieces(pieces, 0, h.KnownCount, 0, h.GetUnneeded())
 }
 
 // listAvailableContents returns the starved contents of m of which a working supplier has a piece that m lacks.

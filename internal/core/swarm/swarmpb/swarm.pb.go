@@ -464,8 +464,12 @@ type Holdings struct {
 	DeferredStripes uint32 `protobuf:"varint,15,opt,name=deferred_stripes,json=deferredStripes,proto3" json:"deferred_stripes,omitempty"`
 	// Groups only. An entry group that gets nothing from other sites sets it above that of every other group of its site.
 	EntryStallCount uint32 `protobuf:"varint,16,opt,name=entry_stall_count,json=entryStallCount,proto3" json:"entry_stall_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Nodes only, set with piece_count. The pieces that the sender does not request.
+	SkippedRuns []uint32 `protobuf:"varint,30,rep,packed,name=skipped_runs,json=skippedRuns,proto3" json:"skipped_runs,omitempty"`
+	// A download with a higher one goes first.
+	Priority      uint32 `protobuf:"varint,31,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -599,6 +603,20 @@ func (x *Holdings) GetDeferredStripes() uint32 {
 func (x *Holdings) GetEntryStallCount() uint32 {
 	if x != nil {
 		return x.EntryStallCount
+	}
+	return 0
+}
+
+func (x *Holdings) GetSkippedRuns() []uint32 {
+	if x != nil {
+		return x.SkippedRuns
+	}
+	return nil
+}
+
+func (x *Holdings) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -1479,7 +1497,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\x96\x04\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xd5\x04\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1500,7 +1518,9 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\fsource_sites\x18\r \x03(\tR\vsourceSites\x12*\n" +
 	"\x11is_seed_exhausted\x18\x0e \x01(\bR\x0fisSeedExhausted\x12)\n" +
 	"\x10deferred_stripes\x18\x0f \x01(\rR\x0fdeferredStripes\x12*\n" +
-	"\x11entry_stall_count\x18\x10 \x01(\rR\x0fentryStallCountJ\x04\b\v\x10\f\"\x82\x04\n" +
+	"\x11entry_stall_count\x18\x10 \x01(\rR\x0fentryStallCount\x12!\n" +
+	"\fskipped_runs\x18\x1e \x03(\rR\vskippedRuns\x12\x1a\n" +
+	"\bpriority\x18\x1f \x01(\rR\bpriorityJ\x04\b\v\x10\f\"\x82\x04\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
