@@ -62,7 +62,7 @@ func selectPeers(location topology.Location, peers, holders []topology.Member) [
 func limitSources(sources []topology.Member, location topology.Location, seed string, stallCount int) []topology.Member {
 	computeRank := func(name string) uint64 { return scheduler.ComputeRank(seed + name) }
 	sources = slices.SortedFunc(slices.Values(sources), func(a, b topology.Member) int {
-		return cmp.Or(cmp.Compare(computeRank(a.Location.String()), computeRank(b.Location.String())), cmp.Compare(computeRank(a.Name), computeRank(b.Name)))
+		return cmp.Or(cmp.Compare(computeRank(a.String()), computeRank(b.String())), cmp.Compare(computeRank(a.Name), computeRank(b.Name)))
 	})
 	rackCounts, sourceCounts := map[int]int{}, map[topology.Location]int{}
 	return slices.DeleteFunc(sources, func(source topology.Member) bool {

@@ -14,10 +14,10 @@ const PeerPort = 7071
 func (t *Testbed) installFirewalls() (err error) {
 	topology := t.Scenario.Topology
 	for _, node := range t.Nodes {
-		parent := node.Host.Switch
+		parent := node.Switch
 		for name, inside := range map[string]*network.Switch{node.Name: nil, parent.Name: parent, parent.Site.Name: parent.Site} {
 			if scenario.MatchName(topology.DialOutOnly, name) {
-				err = errors.Join(err, node.Host.BlockInboundConnections(PeerPort, inside, topology.RejectsDials))
+				err = errors.Join(err, node.BlockInboundConnections(PeerPort, inside, topology.RejectsDials))
 			}
 		}
 	}
