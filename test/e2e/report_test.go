@@ -72,3 +72,27 @@ func TestTrackerThatMissedCommandsAttributesEachToItsRecord(t *testing.T) {
 	})
 	require.Equal(t, []change{{"rollback"}, {"pause"}, {"limit"}}, []change{status.Channels[0].LastChange, status.Limits.PauseChange, status.Limits.CapsChange})
 }
+
+func TestReportMeasuresHooksAndTheWaitForAGrant(t *testing.T) {
+	t.Parallel()
+	gate := newGateFile(t)
+	fleet := StartFleet(t, 2, "--activation-hook", gate.buildWait())
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1")
+	var report struct {
+		TimeUse []struct {
+			Activity string
+			Seconds  float64
+		} `json:"time_use"`
+	}
+	WaitUntil(t, "one server has spent time on its hook, and the other without a grant", func() bool {
+		result, seconds := fleet.Run("report", "v1", "--json"), map[string]float64{}
+		_ = json.Unmarshal([]byte(result.Stdout), &report) // The tracker may have no report yet.
+		for _, use := range report.TimeUse {
+			seconds[use.Activity] = use.Seconds
+		}
+		return seconds["hook"] > 0.3 && seconds["grant"] > 0.3
+	})
+	gate.create(t)
+	fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.State == "active" })
+	require.Regexp(t, `(?s)Up to 90%: +\d+% computing.*waiting: grant`, fleet.MustRun("report", "v1").Stdout)
+}

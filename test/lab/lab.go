@@ -197,6 +197,9 @@ func (r *run) execute(ctx context.Context) (err error) {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
+	if product, isRackswarm := r.distributor.(*rackswarm); isRackswarm && r.target != nil && !r.options.IsSafetyOnly {
+		r.result.Report = product.fetchReport(ctx, r.target.Name)
+	}
 	return errors.Join(r.verifyServers(r.bed.Servers), r.verifyChannels())
 }
 

@@ -29,6 +29,9 @@ type Result struct {
 	Violations []string `json:"violations"`
 	Misses     []string `json:"misses"`
 
+	// Report is the output of rackswarm report for the last release, which shows where the time went. It is empty if that has failed.
+	Report string `json:"report,omitempty"`
+
 	Events  []Event         `json:"events"`
 	Series  *Series         `json:"series"`
 	History history.History `json:"history"`
@@ -97,6 +100,9 @@ func (r *Result) WriteReport(output io.Writer) error {
 	}
 	for _, measurement := range r.Measurements {
 		measurement.writeReport(&report)
+	}
+	if r.Report != "" {
+		report.WriteString("\n" + r.Report)
 	}
 	report.WriteString("\n")
 	for _, miss := range r.Misses {

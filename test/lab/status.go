@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"rackswarm/test/lab/testbed"
 )
 
-const statusInterval = 200 * time.Millisecond
+const (
+	statusInterval = 200 * time.Millisecond
+	reportTimeout  = 5 * time.Second
+)
 
 // fleetStatus is the part of `rackswarm status --json` that the lab reads.
 type fleetStatus struct {
@@ -79,4 +83,21 @@ func (s *fleetStatus) findServer(name string) serverStatus {
 		return s.Servers[index]
 	}
 	return serverStatus{}
+}
+
+// fetchReport returns the text of rackswarm report once the rollout has ended, or after reportTimeout. It omits the links, which the lab counts itself.
+func (r *rackswarm) fetchReport(ctx context.Context, releaseName string) (text string) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	_ = waitUntil(ctx, statusInterval, func() error { // A scenario may end without a tracker, or with unfinished servers.
+		output, err := r.runOperatorCommand(ctx, "report", releaseName)
+		if err != nil {
+			return err
+		}
+		if text, _, _ = strings.Cut(string(output), "\nLINK "); strings.Contains(text, "in progress for") {
+			return errors.New("the rollout is in progress")
+		}
+		return nil
+	})
+	return text
 }

@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -43,6 +44,8 @@ type Report struct {
 	MachineID uint64
 
 	DownloadedBytes int64 // decoded piece bytes received since the process started
+	// Times are the sums of a server's activities since the process started.
+	Times timeuse.Times
 	// Traffic holds cumulative counters, of which the session sends the increments.
 	// The caller must not modify it afterwards. It is nil in a Snapshot.
 	Traffic map[TrafficKey]TrafficCount

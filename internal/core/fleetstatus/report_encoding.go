@@ -29,6 +29,8 @@ const (
 	// maxWarningCount and maxYieldingLinkCount keep a report within MaxDetailsSize.
 	maxWarningCount      = 8
 	maxYieldingLinkCount = 64
+	// maxActivityMilliseconds is over 30 years, and keeps the sums of a fleet from overflowing.
+	maxActivityMilliseconds = 1 << 40
 	// maxExpiryUnixSeconds is the year 10000, which JSON timestamps cannot express.
 	maxExpiryUnixSeconds = 253_402_300_800
 )
@@ -43,6 +45,12 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(), IsCertificateShared: report.IsCertificateShared,
 	}
 	progress := &trackerpb.Progress{DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes}
+	for activity, milliseconds := range report.Times {
+		if milliseconds > 0 {
+			progress.ActivityMilliseconds = report.Times[:activity+1]
+		}
+	}
+	progress.ActivityMilliseconds = slices.Clone(progress.GetActivityMilliseconds())
 	for _, digest := range report.HeldDigests[:min(len(report.HeldDigests), MaxHeldCount)] {
 		details.HeldDigests = append(details.HeldDigests, digest[:])
 	}
@@ -142,6 +150,9 @@ func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 		Warnings:          decodeWarnings(details.GetWarnings()),
 		CertificateSerial: details.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(details.GetCertificateExpiryUnixSeconds()),
 		IsCertificateShared: details.GetIsCertificateShared(),
+	}
+	for activity := range report.Times {
+		report.Times[activity] = min(getCount(progress.GetActivityMilliseconds(), activity), maxActivityMilliseconds)
 	}
 	for _, digest := range details.GetHeldDigests() {
 		report.HeldDigests = append(report.HeldDigests, decodeDigest(digest))

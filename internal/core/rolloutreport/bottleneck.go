@@ -1,10 +1,13 @@
 package rolloutreport
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/timeuse"
 )
 
 // Cause is what a rollout was waiting for.
@@ -20,6 +23,7 @@ const (
 	CauseActivation   Cause = "activation"
 	CauseBake         Cause = "bake"
 	CauseCap          Cause = "cap"
+	CauseCPU          Cause = "cpu"
 	CauseOtherTraffic Cause = "other_traffic"
 	CauseSlowRack     Cause = "slow_rack"
 	CauseSlowServers  Cause = "slow_servers"
@@ -35,6 +39,8 @@ const (
 	// minUploadLead is the share of the release by which an origin must lead the
 	// servers for the upload not to be what they wait for.
 	minUploadLead = 0.05
+	// minRackLag exceeds the age of a report, with the delay until a piece is durable.
+	minRackLag = 2 * time.Second
 )
 
 // findBottleneck returns what the unfinished rollout of view is waiting for at
@@ -62,7 +68,8 @@ func (p *progress) findBottleneck(current *step, view *fleetstatus.Rollout, coun
 		}
 	default:
 	}
-	lacksBytes, catchUp := len(receivers) > 0, p.describeCatchUp(receivers)
+	lacksBytes, catchUp, activity := len(receivers) > 0, p.describeCatchUp(receivers), *cmp.Or(p.downloadActivity, new(timeuse.Idle))
+	isTail := downloadingCount < counts[fleetstatus.PhaseHeld]+counts[fleetstatus.PhaseActivating]+counts[fleetstatus.PhaseActive]
 	switch isUploading := view.Role == fleetstatus.RoleUpload; {
 	case !lacksBytes && isUploading:
 		return CausePublication, "the servers were waiting for the commit"
@@ -81,19 +88,29 @@ func (p *progress) findBottleneck(current *step, view *fleetstatus.Rollout, coun
 		return CauseStall, catchUp
 	case reachedCap != "":
 		return CauseCap, reachedCap
+	case !isTail && activity == timeuse.WaitingForCore: // A host that runs late also measures delay, so this precedes other traffic.
+		return CauseCPU, "the servers were waiting for a core"
 	case view.DescribeYielding() != "":
 		return CauseOtherTraffic, view.DescribeYielding()
 	case isUploading && computeOriginFraction(view)-view.GetFraction() < minUploadLead:
 		return CausePublication, "the servers kept up with the upload from the publisher"
-	case view.SlowestRack != nil:
+	case view.SlowestRack != nil && (isTail || isFarBehind(view.SlowestRack, view)):
 		return CauseSlowRack, fmt.Sprintf("rack %s was behind the others", view.SlowestRack.Location)
-	case downloadingCount < counts[fleetstatus.PhaseHeld]+counts[fleetstatus.PhaseActivating]+counts[fleetstatus.PhaseActive]:
+	case isTail:
 		return CauseSlowServers, "most servers had finished their download"
-	case view.VerifiedBytes > 2*p.Traffic.ServerDecodedBytes:
-		return CauseLocalCopy, "the servers were copying and verifying reused pieces on their own disks"
+	case activity == timeuse.Disk:
+		return CauseLocalCopy, "the servers were writing, copying or rereading files"
+	case activity == timeuse.Computing:
+		return CauseCPU, "the servers were using their cores"
 	default:
-		return CauseNetwork, "the racks advanced together, at the rate of their uplinks or of the origin's link"
+		return CauseNetwork, "the racks advanced together, and their servers were receiving pieces or waiting for them"
 	}
+}
+
+// isFarBehind reports whether rack needs more than minRackLag to reach the progress of the fleet.
+func isFarBehind(rack *fleetstatus.Group, view *fleetstatus.Rollout) bool {
+	lagBytes := (view.GetFraction() - rack.GetFraction()) * float64(rack.TotalBytes) / float64(len(rack.Servers))
+	return lagBytes > minRackLag.Seconds()*float64(rack.BytesPerSecond)
 }
 
 // describeAbsence counts the unfinished servers of view that are absent, and names their racks. It returns "" if there is none.

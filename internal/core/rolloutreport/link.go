@@ -31,6 +31,8 @@ type trafficProgress struct {
 	Links              []linkProgress `json:"links"`
 	ServerWireBytes    int64          `json:"server_wire_bytes"`
 	ServerDecodedBytes int64          `json:"server_decoded_bytes"`
+	// BestRates is the result of Recorder.listBestRates at the start.
+	BestRates map[string]int64 `json:"best_rates,omitempty"`
 	// DownloadTime is the time in which any server was downloading, outside pauses.
 	DownloadTime time.Duration `json:"download_time"`
 	// CheckpointTimes are the values of DownloadTime that cover the last peakWindow.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/trackerpb"
 )
 
@@ -53,8 +54,12 @@ type progress struct {
 	UncountedBytes  int64 `json:"uncounted_bytes,omitempty"`
 	// HasInterruptedDownload is set once a server has returned during its download. A crash loses the counts since its last report.
 	HasInterruptedDownload bool `json:"has_interrupted_download,omitempty"`
+	// HeadTimes is the sum of the servers' times when tailShare of them were done, or nil until then.
+	HeadTimes *timeuse.Times `json:"head_times,omitempty"`
 
-	isRestored bool // until the first step of this process
+	// downloadActivity is the longest in the last reports of the servers that are downloading.
+	downloadActivity *timeuse.Activity
+	isRestored       bool // until the first step of this process
 }
 
 // update advances the open rollout by one snapshot, and reports whether its report has changed.
@@ -146,7 +151,7 @@ func (r *rollout) accountAbsence(waitTime time.Duration) {
 func (r *Report) addBottleneck(cause Cause, detail string, duration time.Duration) {
 	isSame := func(other Bottleneck) bool {
 		hasCounts := cause == CauseStall || cause == CauseFailure
-		return other.Cause == cause && (other.Detail == detail || hasCounts && fleetstatus.RemoveDigits(other.Detail) == fleetstatus.RemoveDigits(detail))
+		return other.Cause == cause && (other.Detail == detail || cause == CauseOtherTraffic || hasCounts && fleetstatus.RemoveDigits(other.Detail) == fleetstatus.RemoveDigits(detail))
 	}
 	if len(r.Bottlenecks) >= maxBottleneckCount && !slices.ContainsFunc(r.Bottlenecks, isSame) {
 		detail = "various"
@@ -156,7 +161,9 @@ func (r *Report) addBottleneck(cause Cause, detail string, duration time.Duratio
 		index, r.Bottlenecks = len(r.Bottlenecks), append(r.Bottlenecks, Bottleneck{Cause: cause})
 	}
 	r.Bottlenecks[index].Seconds += duration.Seconds()
-	r.Bottlenecks[index].Detail = detail
+	if cause != CauseOtherTraffic || len(detail) >= len(r.Bottlenecks[index].Detail) { // The links change by the second, so the longest list stays.
+		r.Bottlenecks[index].Detail = detail
+	}
 }
 
 func (r *rollout) updateRelease(current *step) {
@@ -173,7 +180,8 @@ func (r *rollout) updateRelease(current *step) {
 // updateServers returns the number of the rollout's servers in each phase.
 func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fleetstatus.Phase]int {
 	state, counts := r.Progress, map[fleetstatus.Phase]int{}
-	previous, lateCount := state.Servers, 0
+	previous, lateCount, excusedCount := state.Servers, 0, 0
+	var downloadTimes timeuse.Times
 	state.Servers, state.VerifiedBytes, state.ParticipantCount, r.Report.DoneCount = make(map[string]*serverProgress, len(previous)), 0, 0, 0
 	for _, node := range view.Servers {
 		// A server that is installed after the rollout is no part of it.
@@ -181,7 +189,12 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 			continue
 		}
 		server := cmp.Or(previous[node.Name], &serverProgress{})
-		server.update(current, node, view.IsPaused)
+		if growth := server.addCounters(current, node); node.Phase == fleetstatus.PhaseDownloading {
+			downloadTimes.Add(growth)
+		}
+		if server.update(current, node, view.IsPaused); server.IsExcused && !server.IsDone {
+			excusedCount++
+		}
 		state.Servers[node.Name] = server
 		phase := node.Phase
 		if server.IsCleared = server.IsCleared || phase == fleetstatus.PhaseCleared; server.IsCleared && !node.IsCordoned && r.Report.State == StateCompleted {
@@ -205,6 +218,12 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 	r.Report.FailedCount = counts[fleetstatus.PhaseFailed] + counts[fleetstatus.PhaseCleared]
 	if current.release.HasVariants() {
 		r.Report.SizeBytes, r.Report.TotalSizeBytes = cmp.Or(computeMeanSize(view.Servers), r.Report.SizeBytes), current.release.SizeBytes
+	}
+	if state.HeadTimes == nil && r.Report.DoneCount >= computeRank(tailShare, len(state.Servers)-excusedCount) {
+		state.HeadTimes = new(state.sumTimes())
+	}
+	if activity := downloadTimes.FindLongest(); activity != timeuse.Idle {
+		state.downloadActivity = &activity
 	}
 	r.Report.IsEndLate = 2*lateCount > len(state.Servers)
 	return counts
@@ -300,6 +319,8 @@ func (r *rollout) buildReport() Report {
 	report.Phases, report.Samples = r.buildPhases(), slices.Clone(report.Samples)
 	report.Links = state.Traffic.buildLinks(report.SizeBytes)
 	report.Bytes = new(state.Traffic.buildBytes(state.VerifiedBytes, state.estimateUncountedBytes(), state.ParticipantCount))
+	report.Limit = state.Traffic.buildLimit(&report)
+	report.TimeUse = listTimeUses(*cmp.Or(state.HeadTimes, new(state.sumTimes())), len(state.Servers))
 	causeSeconds := report.sumCauseSeconds()
 	report.Bottlenecks = slices.SortedFunc(slices.Values(report.Bottlenecks), func(a, b Bottleneck) int {
 		return cmp.Or(cmp.Compare(causeSeconds[b.Cause], causeSeconds[a.Cause]), cmp.Compare(a.Cause, b.Cause), cmp.Compare(b.Seconds, a.Seconds))
@@ -333,8 +354,11 @@ func (r *rollout) rankServers(report *Report) {
 	unfinished = append(failed, unfinished...)
 	report.UnfinishedServers, report.SlowestServers = append([]string{}, unfinished[:min(len(unfinished), maxNameCount)]...), []Server{}
 	slices.SortStableFunc(done, func(a, b string) int { return servers[b].getFinishTime().Compare(servers[a].getFinishTime()) })
+	typical := r.Progress.computeBaseline(done, report.StartedAt)
 	buildServer := func(name string) Server {
-		return servers[name].buildServer(name, report.StartedAt, r.Progress.BusyTime)
+		server := servers[name].buildServer(name, report.StartedAt, r.Progress.BusyTime)
+		server.DelayCause, server.DelayDetail = r.Progress.explainDelay(servers[name], typical)
+		return server
 	}
 	if len(done) > 0 {
 		report.LastServer, report.MedianServer = new(buildServer(done[0])), new(buildServer(done[len(done)/2]))
@@ -373,6 +397,15 @@ func (r *rollout) buildPhases() []Phase {
 	addPhase(PhaseDownload, state.AnnouncedAt, lastDownload, true)
 	addPhase(PhaseStaged, state.CommittedAt, state.PromotedAt, !state.CommittedAt.Equal(state.PromotedAt))
 	addPhase(PhaseActivation, firstSwitch, lastActivation, !firstSwitch.IsZero())
+	events := map[PhaseName]func(*serverProgress) time.Time{
+		PhaseDownload:   func(server *serverProgress) time.Time { return server.DownloadedAt },
+		PhaseActivation: func(server *serverProgress) time.Time { return server.ActivatedAt },
+	}
+	for index := range phases {
+		if phase := &phases[index]; events[phase.Name] != nil {
+			phase.HalfSeconds, phase.NinetyPercentSeconds, phase.LastSeconds = state.computeQuantiles(r.Report.StartedAt, events[phase.Name])
+		}
+	}
 	return phases
 }
 

@@ -170,7 +170,7 @@ func (r *Recorder) startRollout(current *step) {
 			Operator:  cmp.Or(view.LastChange, &fleetstatus.Change{}).Operator,
 			StartedAt: current.now, IsPartial: isInherited,
 		},
-		Progress: &progress{UpdatedAt: current.now, AnnouncedAt: current.now, SampleInterval: minSampleInterval},
+		Progress: &progress{UpdatedAt: current.now, AnnouncedAt: current.now, SampleInterval: minSampleInterval, Traffic: trafficProgress{BestRates: r.listBestRates()}},
 	}
 	if failed := fleetstatus.FindRolledBackRelease(current.snapshot.State.GetChannel(key.Channel), release); failed != nil {
 		started.Report.RolledBackRelease = failed.Name

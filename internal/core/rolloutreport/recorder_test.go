@@ -104,19 +104,20 @@ func TestReportOfPublication(t *testing.T) {
 Started:         2030-01-02 03:04:05 UTC, publication by an unknown operator
 Result:          completed after 27s
 Servers:         3 of 3 done
+Limit:           at most 20s, so it took at least 1.35 times that: one copy of 400 kB into ams/r1 at 20 kB/s, the best rate of this rollout
 Median server:   b, downloaded after 22s, active after 26s
 Last server:     c, downloaded after 26s, active after 27s
 Bytes per copy:  400 kB transferred, 600 kB saved (200 kB reused, 400 kB by deltas and compression)
-Limited by:      network: the racks advanced together, at the rate of their uplinks or of the origin's link
+Limited by:      network: the racks advanced together, and their servers were receiving pieces or waiting for them
 
-PHASE        BEGAN     ENDED     DURATION
-preparation  03:04:05  03:04:07  2s
-upload       03:04:07  03:04:10  3s
-download     03:04:07  03:04:31  24s
-activation   03:04:27  03:04:32  5s
+PHASE        BEGAN     ENDED     DURATION  HALF  90%  LAST
+preparation  03:04:05  03:04:07  2s        -     -    -
+upload       03:04:07  03:04:10  3s        -     -    -
+download     03:04:07  03:04:31  24s       22s   26s  26s
+activation   03:04:27  03:04:32  5s        26s   27s  27s
 
 LIMIT        FOR  DETAIL
-network      17s  the racks advanced together, at the rate of their uplinks or of the origin's link
+network      17s  the racks advanced together, and their servers were receiving pieces or waiting for them
 publication  3s   the servers kept up with the upload from the publisher
 publication  2s   the publisher was reading its source
 stall        4s   1 of 3 servers: disk is slow
@@ -208,7 +209,6 @@ func TestBottleneck(t *testing.T) {
 		CauseCap:         capped,
 		CauseSlowRack:    fixture.NewSnapshot(active, fixture.NewServer("ams/r1/a", atHalf), fixture.NewServer("ams/r2/b", fixture.WithDownload(v2, 100_000, 1))),
 		CauseSlowServers: newSnapshot(active, runsV2, runsV2, atHalf),
-		CauseLocalCopy:   addTraffic(newSnapshot(active, atHalf), 20_000),
 		CauseNetwork: addTraffic(fixture.NewSnapshot(record.Channel{Publications: fixture.ListPublications(v2)},
 			fixture.NewOrigin("origin", fixture.WithDownload(v2, 900_000, 1)), fixture.NewServer("a", atHalf)), 500_000),
 	} {

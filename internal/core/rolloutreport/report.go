@@ -71,6 +71,10 @@ type Report struct {
 	// UnobservedSeconds is the part of the rollout during which the tracker was not running.
 	UnobservedSeconds float64 `json:"unobserved_seconds"`
 	Phases            []Phase `json:"phases"`
+	// Limit is nil if the traffic is unknown, or no piece has entered a rack.
+	Limit *Limit `json:"limit"`
+	// TimeUse divides the servers' time until 90% of them had finished.
+	TimeUse []TimeUse `json:"time_use"`
 
 	ServerCount int `json:"server_count"`
 	DoneCount   int `json:"done_count"`
@@ -117,6 +121,10 @@ type Phase struct {
 	StartedAt       time.Time `json:"started_at"`
 	EndedAt         time.Time `json:"ended_at,omitzero"` // zero if it has not ended
 	DurationSeconds float64   `json:"duration_seconds"`
+	// When half, 90% and the last of the servers had finished the phase. Each is 0 until then, and in a phase of the publisher.
+	HalfSeconds          float64 `json:"half_seconds"`
+	NinetyPercentSeconds float64 `json:"ninety_percent_seconds"`
+	LastSeconds          float64 `json:"last_seconds"`
 }
 
 // Server is the course of one server. A time of 0 means that it did not get that far.
@@ -129,6 +137,10 @@ type Server struct {
 	HasFailed         bool    `json:"has_failed"`
 	// Reason is the one that cost the server the most time, if any did, or the current one of a server that is not done.
 	Reason string `json:"reason"`
+	// DelayCause and DelayDetail compare TimeUse with that of the faster half of the servers. They are empty unless the server was late.
+	DelayCause  DelayCause `json:"delay_cause"`
+	DelayDetail string     `json:"delay_detail"`
+	TimeUse     []TimeUse  `json:"time_use"`
 }
 
 // Link is the rollout's use of one direction of a link.

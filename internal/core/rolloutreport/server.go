@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/record"
 )
 
@@ -39,6 +40,14 @@ type serverProgress struct {
 	IsReopening bool `json:"is_reopening,omitempty"`
 	// IsCleared is set once clear-halt has excused a failure of the server.
 	IsCleared bool `json:"is_cleared,omitempty"`
+	// IsExcused is set while the rollout does not wait for the server, since that is absent or cordoned.
+	IsExcused bool `json:"is_excused,omitempty"`
+	// Times and ReceivedBytes count until the server is done. UnexplainedMilliseconds is the part of its unreachable time that it may yet report.
+	Times                   timeuse.Times `json:"times,omitzero"`
+	ReceivedBytes           int64         `json:"received_bytes,omitempty"`
+	UnexplainedMilliseconds int64         `json:"unexplained_milliseconds,omitempty"`
+
+	counters *counters // of the previous step of this process, or nil
 }
 
 type timedReason struct {
@@ -63,7 +72,7 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 	if !p.getFinishTime().Equal(previousFinishTime) {
 		p.IsFinishLate = p.IsUnreachable || current.isResuming || current.elapsed > maxStepInterval
 	}
-	p.IsUnreachable = !node.Source.IsReachable
+	p.IsUnreachable, p.IsExcused = !node.Source.IsReachable, node.Phase == fleetstatus.PhaseUnavailable || node.IsCordoned
 	p.Location, p.TotalBytes, p.HasFailed = node.Source.String(), node.TotalBytes, node.HasFailed
 	// A restarted agent reports no bytes until it has opened the release.
 	if p.IsReopening = node.VerifiedBytes == 0 && p.VerifiedBytes > 0; !p.IsReopening {
@@ -127,6 +136,7 @@ func (p *serverProgress) buildServer(name string, startedAt time.Time, busyTime 
 	server := Server{
 		Name: name, Location: p.Location, IsDone: p.IsDone, HasFailed: p.HasFailed,
 		DownloadedSeconds: computeSeconds(startedAt, p.DownloadedAt), ActivatedSeconds: computeSeconds(startedAt, p.ActivatedAt),
+		TimeUse: listTimeUses(p.Times, 1),
 	}
 	if !p.IsDone {
 		server.Reason = p.Reason

@@ -7,8 +7,12 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/record"
 )
+
+// minListedShare is the least share of the time for which an activity or a bottleneck has a row.
+const minListedShare = 0.01
 
 // FormatSeconds formats a duration with at least two significant digits, and 0 as "-".
 func FormatSeconds(seconds float64) string {
@@ -93,6 +97,12 @@ func (r *Report) ListFacts() [][]string {
 		{"Result", r.DescribeState()},
 		{"Servers", servers},
 	}
+	if r.Limit != nil {
+		facts = append(facts, []string{"Limit", fmt.Sprintf("at most %s, so it took at least %.2f times that: %s", FormatSeconds(r.Limit.Seconds), r.Limit.Ratio, r.Limit.Basis)})
+	}
+	if len(r.TimeUse) > 0 {
+		facts = append(facts, []string{"Up to 90%", r.describeKindShares()})
+	}
 	if len(r.SlowestServers) > 0 && r.SlowestServers[0].HasFailed {
 		facts = append(facts, []string{"Failure", r.SlowestServers[0].Name + ": " + cmp.Or(r.SlowestServers[0].Reason, "no reason reported")})
 	}
@@ -126,6 +136,34 @@ func (r *Report) ListFacts() [][]string {
 	return facts
 }
 
+// describeKindShares returns, for example, "3% computing, 40% sending, 1% disk, 56% waiting".
+func (r *Report) describeKindShares() string {
+	shares := map[timeuse.Kind]float64{}
+	for _, use := range r.TimeUse {
+		shares[use.Kind] += use.Share
+	}
+	var parts []string
+	for _, kind := range timeuse.Kinds {
+		parts = append(parts, fmt.Sprintf("%.0f%% %s", 100*shares[kind], kind))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (u TimeUse) describeActivity() string {
+	if u.Kind == timeuse.KindComputing || u.Kind == timeuse.KindDisk {
+		return string(u.Kind)
+	}
+	return fmt.Sprintf("%s: %s", u.Kind, u.Activity)
+}
+
+// describeDelay joins the measured cause and the server's own reason.
+func (s *Server) describeDelay() string {
+	if s.DelayCause == "" {
+		return cmp.Or(s.Reason, "-")
+	}
+	return strings.TrimSuffix(fmt.Sprintf("%s: %s; %s", strings.ReplaceAll(string(s.DelayCause), "_", " "), s.DelayDetail, s.Reason), "; ")
+}
+
 func (s *Server) describeTimes() string {
 	text := fmt.Sprintf("%s, downloaded after %s", s.Name, FormatSeconds(s.DownloadedSeconds))
 	if s.ActivatedSeconds > 0 {
@@ -145,22 +183,33 @@ type Table struct {
 
 // ListTables returns the details of the report. It omits empty tables.
 func (r *Report) ListTables() []Table {
-	phases := Table{Title: "Phases", Header: []string{"Phase", "Began", "Ended", "Duration"}}
+	phases := Table{Title: "Phases", Header: []string{"Phase", "Began", "Ended", "Duration", "Half", "90%", "Last"}}
 	for _, phase := range r.Phases {
 		ended := "-"
 		if !phase.EndedAt.IsZero() {
 			ended = phase.EndedAt.UTC().Format(time.TimeOnly)
 		}
-		phases.Rows = append(phases.Rows, []string{string(phase.Name), phase.StartedAt.UTC().Format(time.TimeOnly), ended, FormatSeconds(phase.DurationSeconds)})
+		phases.Rows = append(phases.Rows, []string{
+			string(phase.Name), phase.StartedAt.UTC().Format(time.TimeOnly), ended, FormatSeconds(phase.DurationSeconds),
+			FormatSeconds(phase.HalfSeconds), FormatSeconds(phase.NinetyPercentSeconds), FormatSeconds(phase.LastSeconds),
+		})
+	}
+	uses := Table{Title: "Where the time went, until 90% had finished", Header: []string{"Time up to 90%", "Share", "Mean", "A server was"}, HasTextColumn: true}
+	for _, use := range r.TimeUse {
+		if use.Share >= minListedShare {
+			uses.Rows = append(uses.Rows, []string{use.describeActivity(), fmt.Sprintf("%.0f%%", 100*use.Share), FormatSeconds(use.Seconds), use.Detail})
+		}
 	}
 	bottlenecks := Table{Title: "What limited it", Header: []string{"Limit", "For", "Detail"}, HasTextColumn: true}
 	for _, bottleneck := range r.Bottlenecks {
-		bottlenecks.Rows = append(bottlenecks.Rows, []string{bottleneck.Cause.Describe(), FormatSeconds(bottleneck.Seconds), bottleneck.Detail})
+		if bottleneck.Seconds >= minListedShare*r.DurationSeconds {
+			bottlenecks.Rows = append(bottlenecks.Rows, []string{bottleneck.Cause.Describe(), FormatSeconds(bottleneck.Seconds), bottleneck.Detail})
+		}
 	}
 	servers := Table{Title: "Slowest servers", Header: []string{"Slowest server", "Site/rack", "Downloaded", "Active", "Reason"}, HasTextColumn: true}
 	for _, server := range r.SlowestServers {
 		servers.Rows = append(servers.Rows, []string{
-			server.Name, server.Location, FormatSeconds(server.DownloadedSeconds), FormatSeconds(server.ActivatedSeconds), cmp.Or(server.Reason, "-"),
+			server.Name, server.Location, FormatSeconds(server.DownloadedSeconds), FormatSeconds(server.ActivatedSeconds), server.describeDelay(),
 		})
 	}
 	links := Table{Title: "Links", Header: []string{"Link", "Bytes", "Copies", "Mean", "Peak", "Use"}}
@@ -171,7 +220,7 @@ func (r *Report) ListTables() []Table {
 		})
 	}
 	var tables []Table
-	for _, table := range []Table{phases, bottlenecks, servers, links} {
+	for _, table := range []Table{phases, uses, bottlenecks, servers, links} {
 		if len(table.Rows) > 0 {
 			tables = append(tables, table)
 		}

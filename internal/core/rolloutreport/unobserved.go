@@ -51,7 +51,7 @@ func (r *Report) clearUnknownFields(state *progress) {
 		r.IsTrafficUnknown = float64(state.UncountedBytes) > maxUncountedShare*totalBytes
 	}
 	if r.IsTrafficUnknown = r.IsTrafficUnknown || isCauseUnknown || r.UnobservedSeconds > 0; r.IsTrafficUnknown {
-		r.Links, r.Bytes = []Link{}, nil
+		r.Links, r.Bytes, r.Limit = []Link{}, nil, nil
 	}
 	causeSeconds := r.sumCauseSeconds()
 	var secondHighest float64

@@ -690,11 +690,13 @@ type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DownloadedBytes int64                  `protobuf:"varint,2,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
 	// One value for each ReleaseDetails of the report, in order.
-	VerifiedBytes   []int64 `protobuf:"varint,3,rep,packed,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
-	FreeBytes       int64   `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	V1VerifiedBytes int64   `protobuf:"varint,1,opt,name=v1_verified_bytes,json=v1VerifiedBytes,proto3" json:"v1_verified_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	VerifiedBytes []int64 `protobuf:"varint,3,rep,packed,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
+	FreeBytes     int64   `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The time of each timeuse.Activity since the process started, without trailing zeros.
+	ActivityMilliseconds []int64 `protobuf:"varint,10,rep,packed,name=activity_milliseconds,json=activityMilliseconds,proto3" json:"activity_milliseconds,omitempty"`
+	V1VerifiedBytes      int64   `protobuf:"varint,1,opt,name=v1_verified_bytes,json=v1VerifiedBytes,proto3" json:"v1_verified_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -746,6 +748,13 @@ func (x *Progress) GetFreeBytes() int64 {
 		return x.FreeBytes
 	}
 	return 0
+}
+
+func (x *Progress) GetActivityMilliseconds() []int64 {
+	if x != nil {
+		return x.ActivityMilliseconds
+	}
+	return nil
 }
 
 func (x *Progress) GetV1VerifiedBytes() int64 {
@@ -1091,12 +1100,14 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12A\n" +
 	"\x1dstate_since_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x1astateSinceUnixMilliseconds\x12*\n" +
-	"\x11has_unread_pieces\x18\x1e \x01(\bR\x0fhasUnreadPiecesJ\x04\b\x04\x10\x05\"\xa7\x01\n" +
+	"\x11has_unread_pieces\x18\x1e \x01(\bR\x0fhasUnreadPiecesJ\x04\b\x04\x10\x05\"\xdc\x01\n" +
 	"\bProgress\x12)\n" +
 	"\x10downloaded_bytes\x18\x02 \x01(\x03R\x0fdownloadedBytes\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x03(\x03R\rverifiedBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12*\n" +
+	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x123\n" +
+	"\x15activity_milliseconds\x18\n" +
+	" \x03(\x03R\x14activityMilliseconds\x12*\n" +
 	"\x11v1_verified_bytes\x18\x01 \x01(\x03R\x0fv1VerifiedBytes\"\x94\x01\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +

@@ -130,6 +130,7 @@ func (a *agentRole) run(ctx context.Context) error {
 	a.services.Go(func() { a.detectLostCanaryReleases(ctx) })
 	a.services.Go(func() { a.isolation.run(ctx, a.onChange) })
 	a.services.Go(func() { a.store.WatchClosedReleases(ctx, a.onChange) })
+	a.services.Go(func() { a.sampler.run(ctx, a.getActivity) })
 	a.services.Go(func() { a.store.UnshareFiles(ctx) })
 	a.replicas.Run(ctx, a.reconcileChannels)
 	return nil

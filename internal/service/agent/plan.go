@@ -6,6 +6,7 @@ import (
 
 	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/storage"
+	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
@@ -16,6 +17,8 @@ type plan struct {
 	state    record.State // zero until the node has a record
 	channels []*channelPlan
 	replicas *replica.Plan
+	// busyChannels are those of channels that had an incomplete release or a pending activation.
+	busyChannels []*channelPlan
 
 	subscriptionError error
 }
@@ -29,6 +32,8 @@ type channelPlan struct {
 	currentID manifest.Digest // of activationstate.State.Current
 	// ungranted is the assigned release if activationstate.View.HasUngrantedSwitch is true, or nil.
 	ungranted *record.Release
+	// wait is the activity of the channel while it neither downloads nor has an attempt.
+	wait timeuse.Activity
 	// needsConfirmation is set if the switch to ungranted depends on the trackers' leader, and not on the peers.
 	needsConfirmation bool
 	// usable has, by ID, the open releases that the activator may use once they are sealed. Each already requires the reread that is due.

@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/support/wakeup"
 )
 
 // basePinDuration is how long a server that has a release keeps its delta base, for the deltas of slower peers.
@@ -24,6 +25,7 @@ type reconciler struct {
 	replicas      *replica.Set
 	subscriptions subscriptions
 	isolation     *isolationDetector
+	sampler       timeSampler
 	plan          atomic.Pointer[plan]
 
 	// Only the goroutine of replica.Set.Run uses the remaining fields.
@@ -57,7 +59,10 @@ func newReconciler(n *node) *reconciler {
 	n.session.SetRereadFunc(replicas.RereadCopy)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)
-	return &reconciler{store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, isolation: newIsolationDetector(n.gossip, n.session.HasSilentMajority), switchers: map[string]*switcher{}}
+	return &reconciler{
+		store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, isolation: newIsolationDetector(n.gossip, n.session.HasSilentMajority), switchers: map[string]*switcher{},
+		sampler: timeSampler{planChanges: wakeup.NewSignal()},
+	}
 }
 
 // onChange requests another pass. It never blocks.
@@ -92,7 +97,7 @@ func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest
 	inputs.Backlog = machine.AdvanceBacklog(inputs, s.reconciler.replicas.GetDownload)
 	view := machine.Evaluate(inputs)
 	channel := &channelPlan{switcher: s, inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), linkedID: view.GetLinkedID(), currentID: view.Current.GetID()}
-	if view.HasUngrantedSwitch() {
+	if channel.wait = selectWait(view); view.HasUngrantedSwitch() {
 		channel.ungranted = view.Assigned
 	}
 	s.storeVariantMarks(view, state)
@@ -110,7 +115,9 @@ func (r *reconciler) publishPlan(next *plan) {
 			}
 		}
 	}
+	next.busyChannels = next.listBusyChannels()
 	r.plan.Store(next)
+	r.sampler.planChanges.Notify()
 	for _, channel := range next.channels {
 		r.store.UpdateIncompleteMark(channel.needs.Name)
 		channel.switcher.plan.Store(channel)

@@ -63,7 +63,7 @@ func (n *node) hasUnusableDisk() bool {
 
 func (r *reconciler) fillReport(report *fleetstatus.Report) {
 	current, inventory := r.plan.Load(), r.store.GetInventory()
-	report.RecordPosition = current.state.Position
+	report.RecordPosition, report.Times = current.state.Position, r.sampler.getTimes()
 	report.HeldDigests, report.FreeBytes = current.replicas.OmitUnretained(inventory.CompleteReleases), inventory.AvailableBytes+inventory.ReclaimableBytes
 	report.CanClone, report.SharingThreshold = r.store.CanClone(), r.store.GetSharingThreshold()
 	report.ChannelPatterns, report.Channels = r.subscriptions.patterns, slices.Grow(report.Channels, len(current.channels))

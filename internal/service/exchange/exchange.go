@@ -35,6 +35,7 @@ import (
 
 	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/transport"
@@ -63,6 +64,7 @@ type stateMachine interface {
 	IsScheduler() bool
 	ListYieldingLinks() []swarm.YieldingLink
 	GetRackFraction(id swarm.ContentID) float64
+	GetActivity(now time.Time) timeuse.Activity
 	ExplainStall(now time.Time, id swarm.ContentID) string
 }
 

@@ -16,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 
 	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/topology"
@@ -109,6 +110,8 @@ func (n *scriptedNode) NextDeadline() time.Time               { return n.deadlin
 func (*scriptedNode) ListYieldingLinks() []swarm.YieldingLink { return nil }
 func (*scriptedNode) IsScheduler() bool                       { return false }
 func (*scriptedNode) GetRackFraction(swarm.ContentID) float64 { return -1 }
+
+func (*scriptedNode) GetActivity(time.Time) timeuse.Activity { return timeuse.Idle }
 
 func (*scriptedNode) ExplainStall(time.Time, swarm.ContentID) string { return "" }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -26,6 +27,8 @@ type filesContent struct {
 	draft       *manifest.Draft // nil if the copy was opened with its manifest
 	// engineIndexes maps the swarm's piece indexes to the engine's. It is nil if they are equal.
 	engineIndexes []int32
+	// writeCount is the number of running calls of Pieces.WritePiece.
+	writeCount atomic.Int32
 
 	// Only the replica's goroutine uses the remaining fields.
 	firstExtents  []int32 // by the engine's piece index: the swarm's first piece with that hash; nil if engineIndexes is
@@ -191,5 +194,7 @@ func (c *filesContent) WritePiece(index int, data []byte) error {
 	if err != nil {
 		return err
 	}
+	c.writeCount.Add(1)
+	defer c.writeCount.Add(-1)
 	return c.pieces.WritePiece(piece)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -72,6 +73,8 @@ type Status struct {
 
 	// Pieces is nil unless the copy is open and shared.
 	Pieces Pieces
+	// writeCount is that of filesContent, and is set with Pieces.
+	writeCount *atomic.Int32
 
 	hasLayout     bool      // from the manifest or the draft
 	hasManifest   bool      // the copy is open, and its manifest is known
@@ -185,7 +188,7 @@ func (r *replica) advanceContent(ctx context.Context) (err error) {
 	if r.content == nil && r.documents.hasLayout() && !r.getStatus().Mode.isDeferred() {
 		if r.content, err = openContent(ctx, r.config, r.id, &r.documents, r.mayDownload, r.wake.Notify); err == nil {
 			r.updateStatus(func(status *Status) {
-				status.Pieces = r.content.pieces
+				status.Pieces, status.writeCount = r.content.pieces, &r.content.writeCount
 				status.Pieces.RequireRehash(status.RehashSince)
 			})
 		}

@@ -44,7 +44,7 @@ func (s reportSize) withParts(hello *trackerpb.Hello, details *trackerpb.Details
 		}
 	}
 	if progress != nil {
-		s.progress = proto.Size(progress) + numberOverhead*len(progress.GetVerifiedBytes())
+		s.progress = proto.Size(progress) + numberOverhead*(len(progress.GetVerifiedBytes())+len(progress.GetActivityMilliseconds()))
 	}
 	return s
 }

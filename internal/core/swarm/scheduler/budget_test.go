@@ -50,7 +50,7 @@ func (r testRack) runModel(model linkModel, duration time.Duration) (rateShare, 
 		rate, queueSeconds := model(r.budget.getBytes(&r.ingress))
 		rateShare, budgetBytes = rateShare+weight*rate/testLinkRate, budgetBytes+weight*r.budget.getBytes(&r.ingress)
 		r.ingress.addQueueSample(r.now, rate*interval.Seconds(), tuning.ScaleDuration(time.Second, queueSeconds))
-		r.ingress.detectBurst(r.now, tuning.ScaleDuration(time.Second, queueSeconds))
+		r.ingress.observeQueue(r.now, tuning.ScaleDuration(time.Second, queueSeconds))
 		r.budget.checkRound(r.now, &r.ingress)
 	}
 	return rateShare, budgetBytes
@@ -95,7 +95,7 @@ func TestOnlyALinkWithOtherTrafficIsYielding(t *testing.T) {
 	}
 	r.runModel(modelGreedyFlow(0.03), r.Tuning.CheckInterval)
 	r.runModel(modelConstantLoad(0), time.Second)
-	assert.Len(t, r.ListYieldingLinks(), 1, "after a burst")
+	assert.Empty(t, r.ListYieldingLinks(), "after a burst")
 
 	r.runModel(modelConstantLoad(0.5), 10*time.Second)
 	if links := r.ListYieldingLinks(); assert.Len(t, links, 1, "constant load") {

@@ -15,7 +15,8 @@ type queueMeter struct {
 	sustainedRateAt time.Time
 	capacity        float64       // maximum of sustainedRate
 	queueDelay      time.Duration // moving average
-	burstAt         time.Time
+	evidenceShare   float64       // of the recent time in which transfers have shown other traffic, as of evidenceAt
+	evidenceAt      time.Time
 }
 
 func (m *queueMeter) addQueueSample(now time.Time, wireBytes float64, queueDelay time.Duration) {

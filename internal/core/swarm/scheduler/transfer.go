@@ -155,7 +155,7 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
 	for _, w := range t.windows {
 		w.addQueueSample(s.now, wireBytes, queueDelay)
-		w.detectBurst(s.now, queueDelay)
+		w.observeQueue(s.now, queueDelay)
 	}
 	for _, w := range windows {
 		w.addCompletion(s.now, wireBytes, latency, targetLatency)

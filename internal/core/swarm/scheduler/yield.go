@@ -3,10 +3,12 @@ package scheduler
 import "time"
 
 const (
-	// burstDelayFactor times the delay that a link's own transfers cause is a burst of other traffic.
-	burstDelayFactor = 3
-	// burstPeriod is how long a link counts as yielding after a burst.
-	burstPeriod = 5 * time.Second
+	// foreignDelayFactor times the delay that a link's own transfers cause is that of other traffic.
+	foreignDelayFactor = 3
+	// A link is yielding while other traffic has shown for minEvidenceShare of the time, in a moving average over
+	// evidencePeriod. The start of a download and the stalls of a busy host also cause delay, but for less.
+	minEvidenceShare = 0.6
+	evidencePeriod   = 3 * time.Second
 	// yieldingRateShare is the share of its capacity below which a link with a queue is yielding.
 	yieldingRateShare = 0.8
 )
@@ -41,17 +43,21 @@ func (s *Scheduler) ListYieldingLinks() []YieldingLink {
 	return links
 }
 
-// detectBurst records when a transfer on w's link meets a far longer queue than the transfers cause themselves.
-func (w *window) detectBurst(now time.Time, queueDelay time.Duration) {
+// observeQueue records whether a transfer on w's link shows other traffic: it has met a queue well below a rate that the transfers
+// have reached, or a far longer queue than they cause themselves. Any other queue is their own.
+func (w *window) observeQueue(now time.Time, queueDelay time.Duration) {
 	ownSeconds := max(w.tuning.QueueDelayTarget.Seconds(), minBudgetBytes/w.capacity)
-	if queueDelay.Seconds() > burstDelayFactor*ownSeconds {
-		w.burstAt = now
+	isSlowed := w.queueDelay > w.tuning.QueueDelayTarget && w.sustainedRate < yieldingRateShare*w.capacity
+	var evidence float64
+	if isSlowed || queueDelay.Seconds() > foreignDelayFactor*ownSeconds {
+		evidence = 1
 	}
+	weight := min(now.Sub(w.evidenceAt).Seconds()/evidencePeriod.Seconds(), sampleWeight)
+	w.evidenceShare, w.evidenceAt = w.evidenceShare+weight*(evidence-w.evidenceShare), now
 }
 
-// isYielding reports whether w's link limits its transfers, and carries other traffic. A transfer
+// isYielding reports whether w's link limits its transfers, and has shown other traffic for most of the recent time. A transfer
 // reports the delay of its whole path, so a link whose window is far from full is not the cause.
 func (w *window) isYielding(now time.Time) bool {
-	isSlowed := w.queueDelay > w.tuning.QueueDelayTarget && w.sustainedRate < yieldingRateShare*w.capacity
-	return w.exceedsShare(yieldingRateShare) && (isSlowed || now.Sub(w.burstAt) < burstPeriod)
+	return w.evidenceShare > minEvidenceShare && now.Sub(w.evidenceAt) < evidencePeriod && w.exceedsShare(yieldingRateShare)
 }
