@@ -76,7 +76,9 @@ func TestTrackerThatMissedCommandsAttributesEachToItsRecord(t *testing.T) {
 func TestReportMeasuresHooksAndTheWaitForAGrant(t *testing.T) {
 	t.Parallel()
 	gate := newGateFile(t)
-	fleet := StartFleet(t, 2, "--activation-hook", gate.buildWait())
+	fleet := StartFleet(t, 1, "--activation-hook", gate.buildWait())
+	fleet.StartAgent("ams", "r1", "--activation-hook", gate.buildWait())
+	fleet.WaitUntilRegistered()
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1")
 	var report struct {
 		TimeUse []struct {
