@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -87,6 +88,25 @@ func (r *run) waitForReason(ctx context.Context, step scenario.Step, servers []*
 		for _, server := range servers {
 			if reason := status.findServer(server.Name).Reason; reason == "" || !pattern.MatchString(reason) {
 				return fmt.Errorf("the reason of %s is %q, expected a match for %q", server.Name, reason, pattern)
+			}
+		}
+		return nil
+	})
+}
+
+func (r *run) waitForRacks(ctx context.Context, _ scenario.Step, servers []*testbed.Node) error {
+	product, err := r.getProduct()
+	if err != nil {
+		return err
+	}
+	return product.waitForStatus(ctx, func(status *fleetStatus) error {
+		racks, switches := map[string]string{}, map[string]string{} // Each is the inverse of the other.
+		for _, server := range servers {
+			listed := status.findServer(server.Name)
+			rack, switchName := cmp.Or(listed.MeasuredSite, listed.Site)+"/"+cmp.Or(listed.MeasuredRack, listed.Rack), server.Switch.Name
+			racks[switchName], switches[rack] = cmp.Or(racks[switchName], rack), cmp.Or(switches[rack], switchName)
+			if racks[switchName] != rack || switches[rack] != switchName {
+				return fmt.Errorf("%s is in rack %s with servers of switch %s, and others of its own switch are in %s", server.Name, rack, switches[rack], racks[switchName])
 			}
 		}
 		return nil

@@ -84,7 +84,9 @@ func (r *rackswarm) BuildCommand(node *testbed.Node, extraArgs []string) *exec.C
 	case testbed.RoleTracker:
 		args = []string{"tracker", "--listen", fmt.Sprintf("0.0.0.0:%d", trackerPort)}
 		for _, link := range r.bed.Network.SiteLinks {
-			args = append(args, "--site-link", link.Name)
+			if !fleet.OmitsSiteLinks {
+				args = append(args, "--site-link", link.Name)
+			}
 		}
 	case testbed.RoleOrigin:
 		args = slices.Concat([]string{"origin"}, r.listPeerArgs(node), fleet.OriginArgs)
@@ -108,8 +110,9 @@ func (r *rackswarm) buildMockPeerCommand(node *testbed.Node, mode string) *exec.
 }
 
 func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
-	args := append(r.listTrackerArgs(), "--listen", fmt.Sprintf("0.0.0.0:%d", peerPort), "--node-name", node.Name, "--site", node.GetSite())
-	if rack := node.GetRack(); rack != "" {
+	site, rack := r.bed.Scenario.Fleet.GetLabels(node.Name, node.GetSite(), node.GetRack())
+	args := append(r.listTrackerArgs(), "--listen", fmt.Sprintf("0.0.0.0:%d", peerPort), "--node-name", node.Name, "--site", site)
+	if rack != "" {
 		args = append(args, "--rack", rack)
 	}
 	return args

@@ -33,6 +33,10 @@ type serverStatus struct {
 	VerifiedBytes int64  `json:"verified_bytes"`
 	IsScheduler   bool   `json:"is_scheduler"`
 	Reason        string `json:"reason"`
+	Site          string `json:"site"`
+	Rack          string `json:"rack"`
+	MeasuredSite  string `json:"measured_site"`
+	MeasuredRack  string `json:"measured_rack"`
 }
 
 // WaitReady waits until the tracker lists every running server and a ready origin.

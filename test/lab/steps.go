@@ -60,6 +60,8 @@ var actions = map[string]action{
 	// Measures the time until share of the release has crossed links, or else the ports of nodes.
 	"wait-traffic": {execute: (*run).waitForTraffic},
 	"wait-repair":  {execute: (*run).waitForRepair},
+	// Waits until status shows two servers in one rack, labeled or measured, exactly if they are on one switch.
+	"wait-racks": {execute: (*run).waitForRacks},
 	// pattern is a regular expression for the reason of each server in status, or for any log.
 	"wait-reason":              {execute: (*run).waitForReason},
 	"expect-log":               {execute: (*run).expectLog, modes: []string{"present", "absent"}},

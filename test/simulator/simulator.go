@@ -159,15 +159,19 @@ func (s *simulation) buildFleet(layout scenario.Layout) {
 	s.addServer(scenario.OriginName, originRack).IsOrigin = true
 	s.selector = scenario.Selector[*server]{Nodes: s.servers, GetName: func(machine *server) string { return machine.Name }}
 	s.excludeJoiningServers()
+	if s.Fleet.OmitsSiteLinks {
+		siteLinks = nil
+	}
 	s.buildMembership(siteLinks)
 }
 
 func (s *simulation) addServer(name string, parent *rack) *server {
 	_, rackName, _ := strings.Cut(parent.name, "-")
+	siteLabel, rackLabel := s.Fleet.GetLabels(name, parent.site.name, rackName)
 	portRate, _ := s.Topology.GetPortRate(name)
 	machine := &server{
 		simulation: s, shard: parent.shard, rack: parent, port: newDuplex(parent.shard, float64(portRate), hopDelay),
-		Member: topology.Member{Name: name, Location: topology.Location{Site: parent.site.name, Rack: rackName}},
+		Member: topology.Member{Name: name, Location: topology.Location{Site: siteLabel, Rack: rackLabel}},
 	}
 	machine.eraseDisk()
 	s.servers, s.serversByName[name] = append(s.servers, machine), machine

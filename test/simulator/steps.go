@@ -32,7 +32,7 @@ var serverActions = map[string]func(*server, scenario.Step){
 }
 
 // ignoredActions check or await what the simulator does not model.
-var ignoredActions = []string{"expect-log", "join-commands", "wait-ready", "wait-reason", "wait-traffic"}
+var ignoredActions = []string{"expect-log", "join-commands", "wait-racks", "wait-ready", "wait-reason", "wait-traffic"}
 
 func (s *simulation) executeStep(step scenario.Step) error {
 	if step.Action == "hold" {

@@ -24,7 +24,7 @@ type agentCommand struct {
 	peerFlags
 	ephemeralFlags
 
-	Rack             string    `help:"Rack of the server. Rack names are scoped to their site." placeholder:"NAME" required:""`
+	Rack             string    `help:"Rack of the server. Rack names are scoped to their site. In POD/RACK, racks with one prefix share a bottleneck." placeholder:"NAME" required:""`
 	Channel          []string  `default:"default" help:"Channel to subscribe to, or a pattern such as 'adapter-*', which also selects later channels; repeatable. Default: default." placeholder:"NAME"`
 	Label            labelList `help:"Label of the server, such as gpu=h100, for selectors and variants; repeatable." placeholder:"KEY=VALUE"`
 	RetainReleases   *int      `help:"Number of activated releases to keep in each channel, the active one included. The last one whose hook succeeded is always kept. Default: the previous one, and the others that the origins retain while they leave room for a new one." placeholder:"N"`

@@ -41,6 +41,10 @@ func TestDeployRefusesAnInvalidPlan(t *testing.T) {
 	}
 }
 
+func TestRackSelectorIncludesThePod(t *testing.T) {
+	require.Equal(t, record.Selector{Site: "ams", Rack: "p1/r1"}, parseSelector("rack=ams/p1/r1"))
+}
+
 // No accepted selector may be the zero value, which matches every server.
 func FuzzPlanStep(f *testing.F) {
 	for _, seed := range []string{"all", "server=a,rack=ams/r1", "percent=10%", "site=", ","} {

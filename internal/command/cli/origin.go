@@ -15,6 +15,7 @@ type originCommand struct {
 
 	Rack           string `help:"Rack of the origin. Without it, the origin is attached to the core of its site." placeholder:"NAME"`
 	RetainReleases *int   `help:"Number of releases to retain in each channel, the active one included. A publication signs the highest number of all origins. Default: the channel keeps its number, which is initially 7." placeholder:"N"`
+	TrustLabels    bool   `help:"Schedule transfers by --site and --rack alone, and do not measure the network."`
 }
 
 // Validate is called by kong after it has applied the flags.
@@ -33,5 +34,6 @@ func (c *originCommand) Run(ctx context.Context, environment *environment) error
 	return c.runNode(ctx, environment, agent.Config{
 		Self:                 topology.Member{Location: topology.Location{Rack: c.Rack}, IsOrigin: true},
 		RetainedReleaseCount: *cmp.Or(c.RetainReleases, new(0)),
+		TrustsLabels:         c.TrustLabels,
 	})
 }

@@ -57,6 +57,9 @@ type Node struct {
 	State   State           `json:"state"`
 	Reason  string          `json:"reason"` // why the node is not making progress, on any release of the channel
 	Labels  topology.Labels `json:"labels"`
+	// MeasuredSite and MeasuredRack are the location by which transfers are scheduled, if that is not Site and Rack.
+	MeasuredSite string `json:"measured_site,omitempty"`
+	MeasuredRack string `json:"measured_rack,omitempty"`
 	// IsReady reports that the node is reachable and has caught up. A ready origin accepts publications.
 	IsReady     bool `json:"is_ready"`
 	IsScheduler bool `json:"is_scheduler"`
@@ -152,6 +155,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	}
 	node := &Node{
 		Name: source.Name, Site: source.Site, Rack: source.Rack, Address: source.Address, Labels: source.Labels, State: StateIdle,
+		MeasuredSite: source.Measured.Location.Site, MeasuredRack: source.Measured.Location.Rack,
 		IsReady: report.IsReady, IsScheduler: report.IsScheduler, IsCordoned: s.State.IsCordoned(source.Name), Channels: []string{},
 		ActiveRelease: resolveActiveName(local, channel.Recent), ActivePosition: local.ActivePosition, RecordPosition: report.RecordPosition, HookState: local.HookState,
 		IsReverted: local.FailedPosition.Compare(local.ActivePosition) > 0, DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes,

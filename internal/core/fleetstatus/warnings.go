@@ -18,20 +18,22 @@ type WarningKind string
 
 // The kinds of Warning.
 const (
-	WarningFork        WarningKind = "fork"
-	WarningTracker     WarningKind = "tracker"
-	WarningRack        WarningKind = "rack_unreachable"
-	WarningDiskHung    WarningKind = "disk_hung"
-	WarningDrained     WarningKind = "drained"
-	WarningStrayNode   WarningKind = "stray_node"
-	WarningLogDropped  WarningKind = "log_dropped"
-	WarningLabelCase   WarningKind = "label_case"
-	WarningCertificate WarningKind = "certificate"
+	WarningFork          WarningKind = "fork"
+	WarningTracker       WarningKind = "tracker"
+	WarningRack          WarningKind = "rack_unreachable"
+	WarningDiskHung      WarningKind = "disk_hung"
+	WarningDrained       WarningKind = "drained"
+	WarningStrayNode     WarningKind = "stray_node"
+	WarningLogDropped    WarningKind = "log_dropped"
+	WarningLabelCase     WarningKind = "label_case"
+	WarningLabelMismatch WarningKind = "label_mismatch"
+	WarningCertificate   WarningKind = "certificate"
 )
 
 // WarningKinds lists every WarningKind, from the most urgent to the least.
 var WarningKinds = []WarningKind{
 	WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningDrained, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate,
+	WarningLabelMismatch,
 }
 
 // Warning is a fault that needs an operator, although it may stop no rollout.
@@ -50,6 +52,7 @@ func (s *Snapshot) ListWarnings(now time.Time) (warnings []Warning) {
 		texts[WarningStrayNode] = append(texts[WarningStrayNode], fmt.Sprintf("tracker %s is not a member of the group and has not answered, so it may belong to another fleet", address))
 	}
 	texts[WarningRack], texts[WarningLabelCase], texts[WarningCertificate] = s.listRackWarnings(), s.listLabelWarnings(), s.listCertificateWarnings(now)
+	texts[WarningLabelMismatch] = s.listMismatchWarnings()
 	for _, kind := range WarningKinds {
 		if omittedCount := len(texts[kind]) - maxListedCount; omittedCount > 0 {
 			texts[kind] = append(texts[kind][:maxListedCount], fmt.Sprintf("and %d more of kind %s", omittedCount, kind))

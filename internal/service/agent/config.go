@@ -31,6 +31,9 @@ type Config struct {
 	IsCompressionDisabled bool
 	SharingThreshold      retention.SharingThreshold
 
+	// TrustsLabels is survey.Config.TrustsLabels, which only an origin uses.
+	TrustsLabels bool
+
 	// RetainedReleaseCount limits the releases that the node keeps in each channel. If it is zero, it keeps those that the record lists.
 	RetainedReleaseCount int
 	// ReserveBytes is the free space that releases leave to other programs; zero selects the default.

@@ -48,6 +48,7 @@ import (
 	"rackswarm/internal/service/monitoring"
 	"rackswarm/internal/service/origin"
 	"rackswarm/internal/service/replica"
+	"rackswarm/internal/service/survey"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/diskprobe"
@@ -88,6 +89,7 @@ type node struct {
 	session    *trackerclient.Session
 	gossip     *gossip
 	advertiser *advertise.Advertiser
+	survey     *survey.Service
 	disk       *diskprobe.Probe
 	role       role
 	// getAssignment is session.GetAssignment, unless a test replaces the controller.
@@ -169,9 +171,17 @@ func (n *node) createComponents() (err error) {
 		OpenBase:   func(digest manifest.Digest) (deltacoder.Base, error) { return n.role.openBase(digest) },
 		HasRelease: func(digest manifest.Digest) bool { return n.role.hasRelease(digest) },
 	})
+	n.survey = survey.New(survey.Config{
+		Self: config.Self, StateDirectory: n.store.GetStateDirectory(), Dialer: n.dialer, TrustsLabels: config.TrustsLabels, Logger: config.Logger,
+		GetFleet: func() *topology.Fleet { return n.peers.getFleet() }, IsPaused: n.isPaused,
+		OnPlacement: func(placement topology.Placement) { n.session.SetMeasured(placement) },
+	})
+	n.survey.Register(n.server, n.routes)
+	config.Self.Measured = n.survey.GetPlacement()
 	n.peers = newPeerDirectory(config.Self, func(fleet *topology.Fleet) {
 		n.exchange.SetFleet(fleet)
 		n.advertiser.NotifyFleetChanged()
+		n.survey.NotifyFleetChanged()
 	})
 	n.advertiser = advertise.New(advertise.Config{
 		Self: config.Self, Dialer: n.dialer, GetFleet: n.peers.getFleet, Logger: config.Logger,
@@ -213,6 +223,11 @@ func (n *node) createComponents() (err error) {
 	return err
 }
 
+func (n *node) isPaused() bool {
+	newest := n.ledger.GetNewest()
+	return newest != nil && newest.State.Limits.IsPaused
+}
+
 func (n *node) applyAssignments() {
 	if agent, isAgent := n.role.(*agentRole); isAgent {
 		agent.onChange()
@@ -237,7 +252,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	<-n.peers.loaded
 	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.advertiser.Run, n.dialBack.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run} {
+	for _, run := range []func(context.Context){n.advertiser.Run, n.dialBack.Run, n.survey.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -109,6 +109,16 @@ func (t Topology) findRate(name string, nominal Rate) (rate Rate, isListed bool)
 	return nominal, false
 }
 
+// GetLabels returns the --site and --rack of the server called name, which really is in site and rack.
+func (f Fleet) GetLabels(name, site, rack string) (siteLabel, rackLabel string) {
+	template, isListed := findByPattern(f.Locations, name)
+	if !isListed {
+		return site, rack
+	}
+	siteLabel, rackLabel, _ = strings.Cut(strings.NewReplacer("{site}", site, "{rack}", rack, "{name}", name).Replace(template), "/")
+	return siteLabel, rackLabel
+}
+
 // ComputeFloor returns the time that sizeBytes take through one nominal uplink, without headers.
 func (t Topology) ComputeFloor(sizeBytes int64) time.Duration {
 	return t.UplinkRate.computeDuration(sizeBytes)

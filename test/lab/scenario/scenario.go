@@ -60,6 +60,8 @@ type Topology struct {
 	DialOutOnly []string `toml:"dial_out_only" json:"dial_out_only,omitempty"`
 	// RejectsDials makes their firewalls send a reset instead of dropping the packet.
 	RejectsDials bool `toml:"rejects_dials" json:"rejects_dials,omitempty"`
+	// HidesRouters resets the TTL of every packet, as a bridged network or a tunnel appears to its hosts.
+	HidesRouters bool `toml:"hide_routers" json:"hide_routers,omitempty"`
 
 	Queue             Duration `toml:"queue"              json:"queue"`
 	CongestionControl string   `toml:"congestion_control" json:"congestion_control"`
@@ -83,6 +85,11 @@ type Fleet struct {
 	// Each agent is stopped for StallShare of the time, in random intervals of up to MaxStall.
 	StallShare float64  `toml:"stall_share" json:"stall_share,omitempty"`
 	MaxStall   Duration `toml:"max_stall"   json:"max_stall,omitzero"`
+
+	// Locations holds the SITE/RACK with which a server is labeled, by pattern. {site}, {rack} and {name} are its real ones.
+	Locations map[string]string `toml:"locations" json:"locations,omitempty"`
+	// OmitsSiteLinks starts the trackers without --site-link.
+	OmitsSiteLinks bool `toml:"omit_site_links" json:"omit_site_links,omitempty"`
 
 	ClockOffsets map[string]Duration `toml:"clock_offsets" json:"clock_offsets,omitempty"` // by pattern
 }

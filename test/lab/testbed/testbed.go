@@ -69,7 +69,7 @@ func New(description *scenario.Scenario, parentDirectory, logDirectory string) (
 	}
 	local := network.New(buildNetworkConfig(description.Topology))
 	bed := &Testbed{Scenario: description, Network: local, Directory: directory, builder: local, logDirectory: logDirectory}
-	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.addServiceHosts, local.InstallNeighbors, local.InstallImpairments, bed.installFirewalls} {
+	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.addServiceHosts, local.InstallNeighbors, local.InstallImpairments, bed.installFirewalls, bed.hideRouters} {
 		if err := stage(); err != nil {
 			return nil, errors.Join(err, bed.Close())
 		}
@@ -86,6 +86,13 @@ func buildNetworkConfig(topology scenario.Topology) network.Config {
 			HostPairRate:   int64(topology.HostPairShare * float64(topology.UplinkRate)),
 		},
 	}
+}
+
+func (t *Testbed) hideRouters() error {
+	if !t.Scenario.Topology.HidesRouters {
+		return nil
+	}
+	return t.Network.HideRouters()
 }
 
 func (t *Testbed) mountStorage() error {

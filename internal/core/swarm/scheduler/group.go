@@ -10,6 +10,9 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
+// podSizeFactor is how many times as many racks a pod's group may have, since each of its groups imports a copy over the spine.
+const podSizeFactor = 4
+
 // A Group is the racks that share one scheduler: a whole site, a pod, or a part of a large site or pod.
 type Group struct {
 	Name  string // the site's, then ":POD" for a pod, then "/0" or "/1" for each split
@@ -24,10 +27,16 @@ func ListGroups(fleet *topology.Fleet, site string, maxRackCount int) (groups []
 		return splitGroup(Group{Name: site, Racks: fleet.ListRacks(site)}, 1<<63, maxRackCount)
 	}
 	for _, pod := range slices.Sorted(maps.Keys(racksByPod)) {
-		groups = append(groups, splitGroup(Group{Name: site + ":" + pod, Racks: racksByPod[pod]}, 1<<63, maxRackCount)...)
+		limit := maxRackCount
+		if pod != "" {
+			limit *= podSizeFactor
+		}
+		groups = append(groups, splitGroup(Group{Name: formatPodName(site, pod), Racks: racksByPod[pod]}, 1<<63, limit)...)
 	}
 	return groups
 }
+
+func formatPodName(site, pod string) string { return site + ":" + pod }
 
 // listPods returns racks by pod. The core, and each rack that shares its pod with no other, are under "".
 // A core beside a sole pod is omitted, since every piece enters that pod once anyway.
@@ -102,13 +111,23 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 	}
 	siblings := relaysBySite[s.Self.Site]
 	c.entryGroup = s.chooseEntryGroup(c, siblings)
+	hasSeedAtSpine := c.advertised.HasSeed && s.groupName == formatPodName(s.Self.Site, "")
+	if c.entryGroup != nil {
+		hasSeedAtSpine = c.entryGroup.HasSeed && c.entryGroup.site.isAtSpine()
+	}
+	c.isMeshed = hasSeedAtSpine && len(siblings) <= s.Tuning.MaxGroupRackCount
 	// A site with a complete group needs no other site.
 	c.isEntryGroup = c.advertised.HasSeed || (c.entryGroup == nil && !slices.ContainsFunc(siblings, func(state *groupContent) bool { return !state.IsDownloading }))
 	for siteName, relays := range relaysBySite {
-		if siteName == s.Self.Site {
-			s.chooseParents(c, relays)
-		} else {
+		switch {
+		case siteName != s.Self.Site:
 			s.chooseExporters(c, relays)
+		case c.isMeshed:
+			for _, sibling := range relays {
+				sibling.assignStripes(allStripes)
+			}
+		default:
+			s.chooseParents(c, relays)
 		}
 	}
 	for _, state := range c.sites {
@@ -184,6 +203,9 @@ func (s *Scheduler) isSibling(group *remoteGroup) bool {
 }
 
 func (site *remoteGroup) isWholeSite() bool { return site.name == site.siteName }
+
+// isAtSpine reports whether the group is the part of a site with pods that is in none.
+func (site *remoteGroup) isAtSpine() bool { return site.name == formatPodName(site.siteName, "") }
 
 // needsProgress reports whether group is told of each piece of c. The others learn only when
 // the download starts and ends, so that a scheduler's work per piece does not grow with the fleet.

@@ -69,8 +69,10 @@ func (s *Scheduler) chooseExporters(c *content, groups []*groupContent) {
 	// A long link starts faster with few connections, so one group is added after each step of the download.
 	const maxExporterCount, stepCount = 4, 12
 	exporterCount := min(1+int(stepCount*c.covered.Count()/c.pieceCount), maxExporterCount)
-	// No other group can relieve the one with the seed.
-	if index := slices.IndexFunc(groups, func(state *groupContent) bool { return state.HasSeed }); index >= 0 && len(groups) > 2 {
+	// No other group can relieve the one with the seed, unless that is at the spine, whose links to the pods are full.
+	if index := slices.IndexFunc(groups, func(state *groupContent) bool { return state.HasSeed }); index >= 0 && groups[index].site.isAtSpine() {
+		groups[index].assignStripes(allStripes)
+	} else if index >= 0 && len(groups) > 2 {
 		groups = slices.Delete(groups, index, index+1)
 	}
 	firstIndex := int(ComputeRank(s.groupName) >> 33)
@@ -83,6 +85,9 @@ func (s *Scheduler) chooseExporters(c *content, groups []*groupContent) {
 // The trees start at those racks, and would not return a piece that the seed had sent to sibling.
 func (p *pass) isReservedSeed(source *rackContent, sibling *groupContent) bool {
 	const minSpareRateGain, minRelayCount, maxFreeShare = 1.5, 3, 0.25
+	if p.isMeshed {
+		return false
+	}
 	if !source.hasUnreplicatedPieces || !sibling.isSibling || source.rack.computeExportLoad() < p.Tuning.IdleQuotaShare || p.needsTrial(source, &sibling.receiver) {
 		return false
 	}

@@ -1,0 +1,145 @@
+package survey
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"rackswarm/internal/core/locality"
+	"rackswarm/internal/format/credentials/credentialstest"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/survey/surveypb"
+	"rackswarm/internal/service/transport"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var measured = topology.Placement{Location: topology.Location{Site: "fra", Rack: "r9"}}
+
+// A testFleet is services on loopback addresses with one membership.
+type testFleet struct {
+	credentials *credentialstest.Fleet
+	mutex       sync.Mutex
+	members     []topology.Member
+	placements  chan topology.Placement
+}
+
+func newTestFleet(t *testing.T) *testFleet {
+	t.Helper()
+	return &testFleet{credentials: credentialstest.NewFleet(t), placements: make(chan topology.Placement, 16)}
+}
+
+func (f *testFleet) getFleet() *topology.Fleet {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return topology.NewFleet(f.members, nil)
+}
+
+func (f *testFleet) startService(t *testing.T, self topology.Member) *Service {
+	t.Helper()
+	listener, err := transport.Listen(t.Context(), "127.0.0.1:0", transport.Options{})
+	require.NoError(t, err)
+	self.Location, self.Address = topology.Location{Site: "ams", Rack: "r1"}, listener.Addr().String()
+	f.mutex.Lock()
+	f.members = append(f.members, self)
+	f.mutex.Unlock()
+	logger, dialer := slog.New(slog.DiscardHandler), transport.NewDialer(f.credentials.Node, transport.Options{})
+	service := New(Config{
+		Self: self, StateDirectory: t.TempDir(), Dialer: dialer, GetFleet: f.getFleet, IsPaused: func() bool { return false }, Logger: logger,
+		OnPlacement: func(placement topology.Placement) { f.placements <- placement },
+	})
+	server, routes := transport.NewServer(f.credentials.Node, logger), http.NewServeMux()
+	server.HandleHTTP(routes)
+	service.Register(server, routes)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	t.Cleanup(dialer.Close)
+	return service
+}
+
+func TestProbeMeasuresAPathWithoutRouters(t *testing.T) {
+	f := newTestFleet(t)
+	from, to := f.startService(t, topology.Member{Name: "a"}), f.startService(t, topology.Member{Name: "b"})
+	actual := (&surveyor{Service: to}).runProbe(t.Context(), locality.Probe{From: from.config.Self, To: to.config.Self, HasTrain: true})
+	require.Equal(t, locality.OutcomeMeasured, actual.Outcome)
+	require.Zero(t, actual.HopCount)
+	require.Positive(t, actual.BytesPerSecond)
+}
+
+func TestAcceptorReportsTheReceivedTTL(t *testing.T) {
+	service := newTestFleet(t).startService(t, topology.Member{Name: "a"})
+	conn, err := service.config.Dialer.DialStream(t.Context(), service.config.Self.Address, probeProtocol)
+	require.NoError(t, err)
+	defer conn.Close()
+	var actual ttlPair
+	_, err = io.ReadFull(conn, actual[:])
+	require.NoError(t, err)
+	require.Equal(t, ttlPair{readTTLs(conn)[0], readTTLs(conn)[0]}, actual)
+	require.Zero(t, countHops(actual, readTTLs(conn)), "the dialer has received no SYN")
+	require.Equal(t, 3, countHops(ttlPair{255, 1}, ttlPair{64, 252}))
+}
+
+func TestProbeTellsAFailedPathFromAFailedNode(t *testing.T) {
+	service := newTestFleet(t).startService(t, topology.Member{Name: "a"})
+	state, self := &surveyor{Service: service}, service.config.Self
+	unlisted := topology.Member{Name: "unlisted", Address: self.Address}
+	require.Equal(t, locality.OutcomePathFailed, state.runProbe(t.Context(), locality.Probe{From: self, To: unlisted}).Outcome)
+	require.Equal(t, locality.OutcomeUnreachable, state.runProbe(t.Context(), locality.Probe{From: unlisted, To: self}).Outcome)
+}
+
+func TestPlacementOutlastsARestartWithTheSameLabels(t *testing.T) {
+	f := newTestFleet(t)
+	service := f.startService(t, topology.Member{Name: "a"})
+	config := service.config
+	_, err := service.handlePlacement(t.Context(), encodePlacement(config.Self, measured))
+	require.NoError(t, err)
+	require.Equal(t, measured, <-f.placements)
+	require.Equal(t, measured, New(config).GetPlacement())
+
+	config.Self.Rack = "r2"
+	require.Zero(t, New(config).GetPlacement())
+	require.NoError(t, os.WriteFile(service.getPlacementPath(), []byte("damaged"), 0o600))
+	require.Zero(t, New(service.config).GetPlacement())
+}
+
+func TestInvalidPlacementIsRefused(t *testing.T) {
+	service := newTestFleet(t).startService(t, topology.Member{Name: "a"})
+	for name, request := range map[string]*surveypb.Placement{
+		"other node":        {Name: "b", Site: "ams", Rack: "r1", MeasuredSite: "fra"},
+		"control character": {Name: "a", Site: "ams", Rack: "r1", MeasuredSite: "fra\x1b"},
+		"long name":         {Name: "a", Site: "ams", Rack: "r1", MeasuredSite: "fra", MeasuredRack: strings.Repeat("r", 1000)},
+	} {
+		_, err := service.handlePlacement(t.Context(), request)
+		require.True(t, transport.HasStatus(err, http.StatusBadRequest), name)
+	}
+	require.Zero(t, service.GetPlacement())
+}
+
+func TestOriginThatTrustsLabelsRemovesPlacements(t *testing.T) {
+	f := newTestFleet(t)
+	agent, origin := f.startService(t, topology.Member{Name: "a", Measured: measured}), f.startService(t, topology.Member{Name: "origin", IsOrigin: true})
+	agent.placement, origin.config.TrustsLabels = measured, true
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { origin.Run(ctx) })
+	require.Zero(t, <-f.placements)
+	cancel()
+	running.Wait()
+}
+
+func TestOnlyTheFirstOriginThatAnswersSurveys(t *testing.T) {
+	f := newTestFleet(t)
+	first, second := f.startService(t, topology.Member{Name: "b", IsOrigin: true}), f.startService(t, topology.Member{Name: "c", IsOrigin: true})
+	f.members = append(f.members, topology.Member{Name: "a", IsOrigin: true, Address: second.config.Self.Address})
+	require.False(t, (&surveyor{Service: first}).standBy(t.Context()))
+	require.True(t, (&surveyor{Service: second}).standBy(t.Context()))
+}
