@@ -36,6 +36,9 @@ var actions = map[string]action{
 	"publish-channel": {execute: (*run).publishChannel, needsRelease: true},
 	"wait-channel":    {execute: (*run).waitForChannel, needsRelease: true},
 
+	// Runs a pull on each node, whose agent is offline, and measures each from its start. share spreads the starts over that many floors.
+	"pull": {execute: (*run).pullRelease, needsRelease: true},
+
 	// With check_resume, a killed server may later receive only what it had reported missing, plus 5% and 512 KiB.
 	"start":           {execute: (*run).startProcesses},
 	"kill":            {execute: (*run).killProcesses},

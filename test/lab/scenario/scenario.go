@@ -34,6 +34,9 @@ type Topology struct {
 	ServersPerRack int    `toml:"servers_per_rack" json:"servers_per_rack"`
 	SiteGraph      string `toml:"site_graph"       json:"site_graph"` // mesh, ring, chain or star (s1 is the hub)
 	Origin         string `toml:"origin"           json:"origin"`     // a site such as s1, or a rack such as s1-r1
+	// Operator is where commands run, in the form of Origin, which is its default. HasOperatorOrigin adds a second origin there.
+	Operator          string `toml:"operator" json:"operator,omitempty"`
+	HasOperatorOrigin bool   `toml:"operator_origin" json:"operator_origin,omitempty"`
 
 	// These replace RacksPerSite, ServersPerRack and SiteGraph. The first two repeat over all sites and racks.
 	RackCounts []int    `toml:"rack_counts" json:"rack_counts,omitempty"`

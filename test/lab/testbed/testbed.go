@@ -7,6 +7,7 @@
 package testbed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -23,7 +24,7 @@ import (
 // Role is what a node does in a rollout.
 type Role string
 
-// The roles. The operator's host runs commands, and is attached beside the origin.
+// The roles. The operator's host runs commands.
 const (
 	RoleServer   Role = "server"
 	RoleOrigin   Role = "origin"
@@ -146,16 +147,23 @@ func (t *Testbed) addNodes() (err error) {
 			t.Servers = append(t.Servers, server)
 		}
 	}
-	switches, location := slices.Concat(sites, racks), t.Scenario.Topology.Origin
-	index := slices.IndexFunc(switches, func(candidate *network.Switch) bool { return candidate.Name == location })
-	if index < 0 {
-		return fmt.Errorf("topology.origin is %q: expected a site such as s1 or a rack such as s1-r1", location)
-	}
-	if t.Origin, err = t.addNode(switches[index], RoleOrigin, scenario.OriginName); err != nil {
+	topology := t.Scenario.Topology
+	if t.Origin, err = t.addNodeAt(topology.Origin, RoleOrigin, scenario.OriginName); err != nil {
 		return err
 	}
-	t.Operator, err = t.addNode(switches[index], RoleOperator, "operator-1")
+	if t.Operator, err = t.addNodeAt(cmp.Or(topology.Operator, topology.Origin), RoleOperator, "operator-1"); err == nil && topology.HasOperatorOrigin {
+		_, err = t.addNode(t.Operator.Switch, RoleOrigin, "origin-2")
+	}
 	return err
+}
+
+func (t *Testbed) addNodeAt(location string, role Role, name string) (*Node, error) {
+	for _, candidate := range slices.Concat(t.Network.Sites, t.Network.Racks) {
+		if candidate.Name == location {
+			return t.addNode(candidate, role, name)
+		}
+	}
+	return nil, fmt.Errorf("topology.%s is %q: expected a site such as s1 or a rack such as s1-r1", role, location)
 }
 
 func (t *Testbed) addHost(parent *network.Switch, name string) (*network.Host, error) {
