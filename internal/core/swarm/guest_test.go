@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,13 @@ func TestGuestLeadsAtOnceWhenTheOthersHaveLeft(t *testing.T) {
 	require.False(t, n.node.IsScheduler())
 	n.deliverEvent(FleetChanged{Fleet: buildFleet("a1-self", "a2-origin")})
 	require.True(t, n.node.IsScheduler())
+}
+
+func TestGuestAnswersASubscriberThatItsFleetDoesNotListYet(t *testing.T) {
+	n := startGuest("a2-origin")
+	takeActions[SendMessage](n)
+	n.deliverEvent(MessageReceived{Peer: "a1-new", Message: &swarmpb.Message{Kind: &swarmpb.Message_Subscribe{Subscribe: &swarmpb.Subscribe{}}}})
+	require.True(t, slices.ContainsFunc(takeActions[SendMessage](n), func(sent SendMessage) bool {
+		return sent.Peer == "a1-new" && sent.Message.GetHave().GetIsSnapshot()
+	}))
 }

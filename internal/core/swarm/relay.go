@@ -45,7 +45,7 @@ func (n *Node) sendDirectly(receiver string, message *swarmpb.Message) {
 	switch {
 	case receiver == n.Self.Name:
 		n.loopback = append(n.loopback, message)
-	case n.isHolder(receiver):
+	case n.isHolder(receiver) && message.GetHave() == nil: // A subscriber is a guest, which the fleet may not list yet.
 		n.sendToHolder(receiver, message)
 	default:
 		n.actions = append(n.actions, SendMessage{Peer: receiver, Message: message})
