@@ -42,4 +42,4 @@ That needs no promise from the origin, which deletes a listed release only beyon
 | Evictions with consent in `piecestore`, and `operator/variants_*space_test.go` | `TestRefusalNames*`, `TestSurplusReleaseIsDeletedOnlyAfterItsCheck`, `TestBtrfsOriginProposesADeletionOnlyIf*` |
 | All but one server evict without an origin; a switch expires a release without one; origins evict for each other; consents outlast restarts; a failed upload's evictions are refilled | `e2e/last_copy_test.go`, `e2e/releases_delete_test.go` |
 | Variants choose an origin by its space after evictions (`variants_origins_test.go`), and their exact size | `TestFullSecondOriginNamesWhatToDelete`, `TestVariantsThatMightNotFitNeedAnExplicitDeletion` |
-| A default agent stores two releases | Those tests pass `--retain-releases 2` |
+| A default agent stores two releases, also in the setup of the script `publisher_evicts_other_channel.py` | They pass `--retain-releases 2` |

@@ -65,7 +65,12 @@ func TestNameHasTheFilesOfTheSelectedHistory(t *testing.T) {
 
 func TestDiscardedReleasesDisplaceNoRollbackRelease(t *testing.T) {
 	t.Parallel()
-	f, isolated := splitFleet(t, func(f *fleet) { f.publishNumbered(0, "v", 2, 4) })
+	f := newFleet(t, splitLayout)
+	for _, agent := range f.agents {
+		agent.args = append(agent.args, "--retain-releases", "2")
+	}
+	f.startWithFirstRelease()
+	isolated := f.splitSites(func(f *fleet) { f.publishNumbered(0, "v", 2, 4) })
 	f.publishNumbered(1, "x", 1, 10)
 	f.selectIsolatedHistory(isolated, "v4")
 	// The origin of the discarded side has ten releases at higher positions than v2, which it must refill all the same.
@@ -86,17 +91,6 @@ func TestDiscardedReleasesDisplaceNoRollbackRelease(t *testing.T) {
 type releaseHolders struct {
 	Name        string `json:"name"`
 	HolderCount int    `json:"holder_count"`
-}
-
-func TestMergeIsRefusedIfTheOtherFleetHasRotatedItsKey(t *testing.T) {
-	t.Parallel()
-	production := startFleet(t, oneSite)
-	staging := startStaging(t, production)
-	staging.runCommand(0, "rotate-key").RequireSuccess(t)
-	args := append([]string{"trackers", "recover", "--merge-strays", "--release", "v1"}, listTrackerArgs(production.trackers[0], staging.trackers[0])...)
-	requireRefused(t, production.runCommand(0, args...), "--rotate-key")
-	killNodes(staging.trackers...)
-	requireRefused(t, production.runCommand(0, args...), "no other history")
 }
 
 func (f *fleet) waitForNewestRecord(peers ...*node) {

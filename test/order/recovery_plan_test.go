@@ -10,7 +10,7 @@ import (
 	"rackswarm/test/e2e"
 )
 
-func TestRecoveryListsAndKeepsTheRollbackOfAPlan(t *testing.T) {
+func TestRecoverySelectsAHistoryByTheRollbackOfItsPlan(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, oneSite)
 	for _, agent := range f.agents {
@@ -21,10 +21,6 @@ func TestRecoveryListsAndKeepsTheRollbackOfAPlan(t *testing.T) {
 	f.runCommand(0, "deploy", "--name", "bad", "--on-failure", "rollback").RequireFailure(t, 1, `rolled back to release "v1"`)
 	f.startUnrelatedHistory()
 
-	e2e.WaitUntil(t, "a history has the active release v1", func() bool {
-		return strings.Contains(f.runCommand(0, "trackers", "recover").Stdout, `Active in channel default: "v1~`)
-	})
-	requireRefused(t, f.runCommand(0, "trackers", "recover", "--release", "bad"), "has rolled back")
 	for range 2 {
 		f.runCommand(0, "trackers", "recover", "--release", "v1").RequireSuccess(t)
 	}
@@ -61,4 +57,24 @@ func TestCrashAfterARecoveryRollsNoSucceededPlanBack(t *testing.T) {
 	startNodes(f.agents[1])
 	f.runCommand(1, "activate", "v2", "--wait").RequireSuccess(t)
 	f.requireFinal("v2")
+}
+
+func TestRecoveryRollsNoServerToAFailedRelease(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, splitLayout)
+	for _, agent := range f.agents {
+		agent.args = append(agent.args, "--activation-hook", `test "$1" != bad`)
+	}
+	f.startWithFirstRelease()
+	isolated := f.splitSites(func(f *fleet) {
+		f.publish(0, "bad", "--stage").RequireSuccess(t)
+		f.runCommand(0, "deploy", "--name", "bad", "--step", "server="+f.agents[0].name).RequireFailure(t, 1, f.agents[0].name)
+	})
+	f.publish(1, "discarded").RequireSuccess(t)
+	f.waitUntilActive("discarded", f.agents[1:]...)
+	startNodes(isolated...)
+	f.waitForStatus("the fleet has two histories")
+	f.runCommand(1, "trackers", "recover", "--release", "bad").RequireFailure(t, 1, "the group is recovered", `cannot roll back to release "bad"`)
+	require.Equal(t, []string{"discarded", "discarded"}, []string{f.agents[1].readActive(), f.agents[2].readActive()})
+	f.runCommand(1, "rollback", "v1", "--wait").RequireSuccess(t)
 }

@@ -71,7 +71,7 @@ func TestRecoverySelectsOneHistoryAfterTrackersAreRebuilt(t *testing.T) {
 			f.waitForStatus("commands fail: the fleet has two histories")
 			requireRefused(t, f.runCommand(0, "pause"), "two histories", "trackers recover")
 			refused := f.runCommand(0, "trackers", "recover")
-			requireRefused(t, refused, "--history", "--release")
+			requireRefused(t, refused, "began separately", "--release")
 			require.Contains(t, refused.Stdout, `"fix~`)
 			require.Contains(t, refused.Stdout, `"v2~`)
 			require.Equal(t, []string{"fix", "v2"}, []string{f.agents[0].readActive(), f.agents[1].readActive()})
@@ -314,4 +314,28 @@ func TestFleetIsRecoveredFromABackupOfTheCredentials(t *testing.T) {
 	f.runCommand(0, append([]string{"trackers", "recover", "--rotate-key"}, backup...)...).RequireSuccess(t)
 	f.publish(0, "v2", append(backup, "--wait")...).RequireSuccess(t)
 	f.runCommand(0, "pause", "--tracker", f.trackers[0].address).RequireFailure(t, 1, "key rotation")
+}
+
+func TestServersKeepADiscardedLaterReleaseUntilARollback(t *testing.T) {
+	t.Parallel()
+	f, isolated := splitFleet(t, func(f *fleet) {
+		f.publish(0, "fix").RequireSuccess(t)
+		f.waitUntilActive("fix", f.agents[0])
+		f.runCommand(0, "certificate", "revoke", strings.Repeat("1f", 20)).RequireSuccess(t)
+	})
+	f.runCommand(1, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+	startNodes(isolated...)
+	f.waitForStatus("the fleet has two histories")
+	f.trackers = append(f.trackers, isolated[0])
+	output := f.runCommand(1, "trackers", "recover").RequireSuccess(t).Stdout
+	require.Contains(t, output, `publish "fix" in channel default`)
+	require.Contains(t, output, `discarded release "fix" in channel default keep it`)
+
+	f.runCommand(1, "activate", "v1", "--wait", "--timeout", "60s").RequireFailure(t, 1, f.agents[0].name)
+	require.Equal(t, []string{"fix", "v1"}, []string{f.agents[0].readActive(), f.agents[1].readActive()})
+	require.Contains(t, f.runCommand(1, append([]string{"certificate", "revoke", strings.Repeat("2f", 20)}, f.copyCredentials()...)...).Stdout, "in total: 2")
+	for _, name := range []string{"v1", "fix"} {
+		f.runCommand(1, "rollback", name, "--wait").RequireSuccess(t)
+		f.waitUntilActive(name, f.agents...)
+	}
 }

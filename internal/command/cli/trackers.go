@@ -14,7 +14,7 @@ type trackersCommand struct {
 	Init    trackersInitCommand    `cmd:"" help:"Form the group of a new fleet from the listed trackers."`
 	Add     trackersAddCommand     `cmd:"" help:"Add a running tracker to the group."`
 	Remove  trackersRemoveCommand  `cmd:"" help:"Remove a member, which may be down."`
-	Recover trackersRecoverCommand `cmd:"" help:"Continue with the listed trackers that answer, or select one of several histories."`
+	Recover trackersRecoverCommand `cmd:"" help:"Continue with the listed trackers that answer, and with one history."`
 }
 
 type trackersListCommand struct{ operatorFlags }

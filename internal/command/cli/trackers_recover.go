@@ -18,10 +18,8 @@ import (
 type trackersRecoverCommand struct {
 	rotationFlags
 
-	History     string   `env:"-" help:"History that continues, if there are several. Without it, the command lists them." placeholder:"ID" scoped:""`
-	Release     []string `env:"-" help:"Release to activate on every server of a channel. Without --history, it selects the history in which it is active. Repeatable." placeholder:"[CHANNEL=]NAME" scoped:"" sep:"none"`
-	MergeStrays bool     `env:"-" help:"Add the history of nodes that are reported as another fleet's to the choice. Both fleets then follow the selected one." scoped:""`
-	RotateKey   bool     `env:"-" help:"Also replace the signing key, as rotate-key does, if the fleet's current key is lost." scoped:""`
+	Release   []string `env:"-" help:"Continue the history in which this release is active, and roll back to it the servers that run a discarded one. Repeatable." placeholder:"[CHANNEL=]NAME" scoped:"" sep:"none"`
+	RotateKey bool     `env:"-" help:"Also replace the signing key, as rotate-key does, if the fleet's current key is lost." scoped:""`
 }
 
 // recoveryResult holds the JSON fields of "trackers recover".
@@ -32,41 +30,53 @@ type recoveryResult struct {
 	ParentPosition    record.Position   `json:"parent_position"`
 	AbsentServerCount int               `json:"absent_server_count"`
 	ActiveReleases    map[string]string `json:"active_releases"` // by channel
+	// KeptDiscardedReleases is as in operator.Recovery.
+	KeptDiscardedReleases map[string]string `json:"kept_discarded_releases,omitempty"`
 	// Histories is empty unless there were several.
 	Histories []operator.History `json:"histories"`
 }
 
-func (c *trackersRecoverCommand) Run(ctx context.Context, environment *environment) error {
-	recoverGroup := func(operatorClient *operator.Operator, rotation *operator.KeyRotation) error {
-		recovery, err := operatorClient.RecoverGroup(ctx, operator.RecoveryOptions{
-			HistoryID: strings.ToLower(c.History), Releases: c.Release, MergesStrays: c.MergeStrays, Rotation: rotation,
+func (c *trackersRecoverCommand) Run(ctx context.Context, environment *environment) (err error) {
+	var recovery *operator.Recovery
+	recoverGroup := func(operatorClient *operator.Operator, rotation *operator.KeyRotation) (err error) {
+		recovery, err = operatorClient.RecoverGroup(ctx, operator.RecoveryOptions{
+			Releases: c.Release, Rotation: rotation,
 			LoadAuthority: func() (*credentials.Authority, error) {
 				return credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
 			},
 		})
 		if refusal, isSelectionError := errors.AsType[*operator.SelectionError](err); isSelectionError {
 			return errors.Join(err, environment.printResult(formatHistories("History", refusal.Histories), map[string]any{"histories": refusal.Histories}))
-		} else if err != nil {
-			return err
 		}
-		return printRecovery(environment, recovery)
+		return err
 	}
 	if c.RotateKey {
-		return c.runRotation(ctx, environment, recoverGroup)
+		if err := c.runRotation(ctx, environment, recoverGroup); err != nil {
+			return err
+		}
 	}
-	operatorClient, err := c.newOperator(environment)
+	operatorClient, err := c.newOperator(environment) // It has the key of any rotation.
 	if err != nil {
 		return err
 	}
 	defer operatorClient.Close()
-	return recoverGroup(operatorClient, nil)
+	if !c.RotateKey {
+		if err := recoverGroup(operatorClient, nil); err != nil {
+			return err
+		}
+	}
+	if recovery.IsRecovered {
+		err = operatorClient.RecallDiscardedReleases(ctx, recovery, c.Release)
+	}
+	return errors.Join(printRecovery(environment, recovery), err)
 }
 
 func printRecovery(environment *environment, recovery *operator.Recovery) error {
 	state := recovery.Committed.State
 	result := recoveryResult{
-		IsRecovered: state.Action == record.ActionRecoverGroup, WasForked: len(recovery.Histories) > 0, Histories: append([]operator.History{}, recovery.Histories...),
+		IsRecovered: recovery.IsRecovered, WasForked: len(recovery.Histories) > 0, Histories: append([]operator.History{}, recovery.Histories...),
 		ParentPosition: recovery.Selected.State.Position, AbsentServerCount: recovery.AbsentServerCount, ActiveReleases: map[string]string{},
+		KeptDiscardedReleases: recovery.KeptDiscardedReleases,
 	}
 	for name, channel := range state.Channels {
 		if channel.Active != nil {
@@ -95,11 +105,13 @@ func describeRecovery(recovery *operator.Recovery) string {
 			fmt.Fprintf(&text, "Release %q is staged in channel %s.\n", staged.Name, name)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(recovery.KeptDiscardedReleases)) {
+		fmt.Fprintf(&text, "Servers that run the discarded release %q in channel %s keep it until a rollback or a new release.\n", recovery.KeptDiscardedReleases[name], name)
+	}
 	if state.Limits.IsPaused {
 		text.WriteString("Distribution is paused until `rackswarm resume`.\n")
 	}
 	if len(recovery.Histories) > 0 {
-		text.WriteString("A pause, a stricter cap or a cordon of a discarded history stays in effect.\n")
 		fmt.Fprintf(&text, "The caps are: rack ingress %s, rack egress %s, site link %s.\n",
 			bitRate(state.Limits.RackIngressBitsPerSecond), bitRate(state.Limits.RackEgressBitsPerSecond), bitRate(state.Limits.SiteLinkBitsPerSecond))
 	}
@@ -120,15 +132,12 @@ func formatHistories(label string, histories []operator.History) string {
 		if history.IsSelected {
 			continue
 		}
-		fmt.Fprintf(&text, "%s %s, of fleet %s with the trackers %s:\n", label, history.ID, history.FleetName, strings.Join(history.TrackerAddresses, ", "))
+		fmt.Fprintf(&text, "%s up to record %s, of fleet %s with the trackers %s:\n", label, history.Position, history.FleetName, strings.Join(history.TrackerAddresses, ", "))
 		if history.HasReplacedKey {
 			text.WriteString("  Another history has replaced its signing key.\n")
 		}
 		for _, channel := range slices.Sorted(maps.Keys(history.ActiveReleases)) {
 			fmt.Fprintf(&text, "  Active in channel %s: %q\n", channel, history.ActiveReleases[channel])
-			if fallback := history.PossibleRollbacks[channel]; fallback != "" {
-				fmt.Fprintf(&text, "    The result of its plan is not known. If the plan fails or has failed, the servers return to %q.\n", fallback)
-			}
 		}
 		for _, command := range history.Commands {
 			fmt.Fprintf(&text, "  %-8s %s  %s", command.Position, command.CreatedAt.Format(time.RFC3339), command.Action)

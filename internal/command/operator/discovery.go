@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -11,7 +10,6 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/trackerclient"
-	"rackswarm/internal/service/transport"
 )
 
 // trackerDiscovery describes the trackers that a command was given.
@@ -51,20 +49,6 @@ func (d *trackerDiscovery) joinConnectionErrors() error {
 		causes = append(causes, tracker.Err)
 	}
 	return errors.Join(causes...)
-}
-
-// checkStraysKnown returns an error if a listed tracker that is no member may have a history that heads lack, in a recovery that merges strays.
-func (d *trackerDiscovery) checkStraysKnown(heads []*record.Record) error {
-	for _, tracker := range d.unreachable {
-		switch address := tracker.Addresses[0]; {
-		case slices.ContainsFunc(heads, func(head *record.Record) bool { return head.State.Trackers.HasMember(address) }):
-		case transport.IsAuthenticationError(tracker.Err):
-			return fmt.Errorf("--merge-strays cannot read a history: %w; add --rotate-key if its fleet has rotated the key", tracker.Err)
-		case len(heads) == 1:
-			return fmt.Errorf("--merge-strays has found no other history: %w; start it, or omit it from --tracker", tracker.Err)
-		}
-	}
-	return nil
 }
 
 func (d *trackerDiscovery) findAnswered(address string) *trackerclient.DiscoveredTracker {

@@ -11,10 +11,10 @@ import (
 )
 
 func TestRetryDropsNoRequestForTheCurrentRelease(t *testing.T) {
-	history := new(testHistory).publishRelease("v1", "1")
-	retryHooks := func(names ...string) (err error) {
-		history.applyEdit(func(channel *channelEdit) { err = channel.retryHooks(buildServerSelectors(names)) })
-		return err
+	history := new(fleetModel)
+	history.publishRelease(t, "v1", false)
+	retryHooks := func(names ...string) error {
+		return history.applyChange(func(channel *channelEdit) error { return channel.retryHooks(buildServerSelectors(names)) })
 	}
 	var names []string
 	for index := range record.MaxCanaryCount {
@@ -23,9 +23,9 @@ func TestRetryDropsNoRequestForTheCurrentRelease(t *testing.T) {
 	require.NoError(t, retryHooks(names...))
 	require.NoError(t, retryHooks("a"))
 	require.ErrorContains(t, retryHooks("b"), "without names")
-	require.NotZero(t, history.GetChannel(record.DefaultChannel).FindHookRetry(topology.Member{Name: names[0]}))
+	require.NotZero(t, history.state.GetChannel(record.DefaultChannel).FindHookRetry(topology.Member{Name: names[0]}))
 
-	history.publishRelease("v2", "2")
+	history.publishRelease(t, "v2", false)
 	require.NoError(t, retryHooks("b"))
-	require.Len(t, history.GetChannel(record.DefaultChannel).EarlierHookRetries, record.MaxCanaryCount)
+	require.Len(t, history.state.GetChannel(record.DefaultChannel).EarlierHookRetries, record.MaxCanaryCount)
 }

@@ -24,13 +24,10 @@ var errNoRecord = fmt.Errorf("%w: the trackers have no record to continue from; 
 
 // RecoveryOptions are the operator's decisions in a recovery.
 type RecoveryOptions struct {
-	// HistoryID is the History.ID of the history that continues, or empty.
-	HistoryID string
-	// Releases are of the form [CHANNEL=]NAME. Each becomes active on every server of its channel.
-	// Without HistoryID, they also select the history in which they are active.
+	// Releases, of the form [CHANNEL=]NAME, select the history in which they are active.
 	Releases []string
-	// MergesStrays adds the histories of connected nodes of other fleets to the choice.
-	MergesStrays bool
+	// Backup, which may be nil, is the record of a backup. It selects the history that includes it.
+	Backup *record.Record
 	// LoadAuthority is called only if the recovery needs the authority's approval.
 	LoadAuthority func() (*credentials.Authority, error)
 	// Rotation, if not nil, makes the recovery rotate the key. The Operator must then come from NewAuthorityOperator.
@@ -40,22 +37,22 @@ type RecoveryOptions struct {
 	newest *record.Record
 	// voters are those of the new epoch.
 	voters record.Voters
-	// records are those of all histories, if there are several.
-	records []*record.Record
-	// evidence is empty unless a plan may have rolled back, or there are Releases.
-	evidence planEvidence
 	// hasEmptiedMember is set if a member that stays in the group has an empty or restored disk.
 	hasEmptiedMember bool
 }
 
 // Recovery is the result of RecoverGroup.
 type Recovery struct {
-	// Committed has the action record.ActionRecoverGroup, unless the group needed no recovery.
+	// IsRecovered is false if the group needed no recovery.
+	IsRecovered bool
+	// Committed is the newest record.
 	Committed *record.Record
 	// Selected is the head of the history that it continues.
 	Selected *record.Record
 	// Histories is empty unless there were several.
 	Histories []History
+	// KeptDiscardedReleases has, by channel, a discarded release that its servers keep until a later one is selected.
+	KeptDiscardedReleases map[string]string
 	// AbsentServerCount servers were unreachable, and may hold another.
 	AbsentServerCount int
 }
@@ -77,35 +74,36 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	if found.newest == nil {
-		return nil, cmp.Or(found.adoptAbandonedHistory(ctx, options.HistoryID), errConflict)
+		if err := found.adoptAbandonedHistory(ctx, options); options.Backup == nil || !errors.Is(err, errNoRecord) {
+			return nil, cmp.Or(err, errConflict)
+		}
 	}
-	heads, err := found.listHeads(ctx, options.MergesStrays)
+	heads, err := found.listHeads(ctx, options.Backup)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	recovery := &Recovery{Selected: heads[0]}
-	if headError == nil && len(heads) == 1 && !found.hasBetterAddress() && options.Rotation == nil {
-		evidence := found.readPlanEvidence(ctx, heads, false)
+	if headError == nil && len(heads) == 1 && heads[0] != options.Backup && !found.hasBetterAddress() && options.Rotation == nil {
 		recovery.Committed, err = o.issueRecord(ctx, func(next *record.State) error {
-			return errors.Join(keepState(next), checkSelectionInEffect(evidence.applyRollbacks(heads)[0], options))
+			_, err := selectHistory(heads, nil, options)
+			return errors.Join(keepState(next), err)
 		})
-		if err == nil {
-			recovery.Committed = evidence.applyRollbacks([]*record.Record{recovery.Committed})[0]
-		}
 		return recovery, err
 	}
-	recovery.AbsentServerCount = math.MaxInt
+	recovery.IsRecovered, recovery.AbsentServerCount = true, math.MaxInt
 	for _, tracker := range found.answered {
 		recovery.AbsentServerCount = min(recovery.AbsentServerCount, tracker.Head.ServerCount-tracker.Head.ReachableServerCount)
 	}
 	heads = found.addPending(heads)
-	options.evidence = found.readPlanEvidence(ctx, heads, len(options.Releases) > 0)
-	heads = options.evidence.applyRollbacks(heads)
+	var records []*record.Record
 	if len(heads) > 1 {
-		options.records = o.trackers.ListRecordsOfAllHistories(ctx, found.answered)
+		records = o.trackers.ListRecordsOfAllHistories(ctx, found.answered)
 	}
-	if recovery.Selected, recovery.Histories, err = resolveSelection(heads, options.evidence, options); err != nil {
+	if recovery.Selected, err = selectHistory(heads, records, options); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+	}
+	if len(heads) > 1 {
+		recovery.Histories, recovery.KeptDiscardedReleases = describeHistories(heads, recovery.Selected, records), listLaterReleases(recovery.Selected, heads)
 	}
 	prepared, err := o.prepareRecovery(ctx, found, recovery.Selected, heads, options)
 	if err != nil {
@@ -116,25 +114,6 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 		err = options.Rotation.storeKey(recovery.Committed, err)
 	}
 	return recovery, err
-}
-
-// resolveSelection returns the fields of a Recovery that depend on the operator's choice among heads.
-func resolveSelection(heads []*record.Record, evidence planEvidence, options RecoveryOptions) (*record.Record, []History, error) {
-	if len(heads) == 1 {
-		return heads[0], nil, checkSelectionInEffect(heads[0], options)
-	}
-	selected, err := selectHistory(heads, options)
-	if err = cmp.Or(err, evidence.checkReleaseChoices(heads, selected, options.Releases)); err != nil {
-		return nil, nil, err
-	}
-	histories := describeHistories(heads, selected, options.records)
-	for index, head := range heads {
-		histories[index].PossibleRollbacks = evidence.listPossibleRollbacks(head)
-	}
-	if selected == nil {
-		return nil, nil, &SelectionError{Histories: histories}
-	}
-	return selected, histories, nil
 }
 
 // replaceState gives next, the state of a child of another head, the desired state of selected.
@@ -190,12 +169,10 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 			}
 			next.ApproveRecovery(authority)
 		}
-		if len(heads) == 1 {
-			next.SelectedHistoryID = 0
-			return nil
+		if next.SelectedHistoryID = 0; len(heads) > 1 {
+			discardHistories(next, selected, heads)
 		}
-		keepRestrictions(next, selected, heads, options.records)
-		return discardHistories(next, selected, heads, options)
+		return nil
 	}
 	if options.Rotation != nil {
 		return o.prepareRotation(ctx, options.Rotation, parent, nil, startEpoch)
@@ -222,20 +199,22 @@ func selectRecoveryParent(heads []*record.Record, signer credentials.Identity) (
 }
 
 // adoptAbandonedHistory gives trackers without a record that of a fleet whose nodes reach them, and which has lost its own trackers.
-// historyID, which may be empty, selects among several fleets.
-func (d *trackerDiscovery) adoptAbandonedHistory(ctx context.Context, historyID string) error {
-	heads := d.listAbandonedStrays(ctx)
+func (d *trackerDiscovery) adoptAbandonedHistory(ctx context.Context, options RecoveryOptions) error {
+	heads := slices.DeleteFunc(d.listAbandonedStrays(ctx), func(head *record.Record) bool { return options.Backup != nil && !head.HasFleetOf(options.Backup) })
 	if len(heads) == 0 {
 		return errNoRecord
 	}
-	index := slices.IndexFunc(heads, func(head *record.Record) bool { return head.GetHistoryID().String() == historyID })
-	if index < 0 && (historyID != "" || slices.ContainsFunc(heads, func(head *record.Record) bool { return !head.HasFleetOf(heads[0]) })) {
-		return fmt.Errorf("%w: %w", ErrUnchanged, &SelectionError{Histories: describeHistories(heads, nil, nil)})
+	adopted := heads[0]
+	if hasSeveralFleets(heads) {
+		var err error
+		if adopted, err = selectHistory(heads, nil, options); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnchanged, err)
+		}
 	}
 	// A tracker adopts only what its own nodes hold, and one tracker suffices for the recovery.
 	var failures []error
 	for _, tracker := range d.answered {
-		failures = append(failures, d.client.AdoptRecord(ctx, tracker, heads[max(index, 0)]))
+		failures = append(failures, d.client.AdoptRecord(ctx, tracker, adopted))
 	}
 	if slices.Contains(failures, nil) {
 		return nil
@@ -243,27 +222,29 @@ func (d *trackerDiscovery) adoptAbandonedHistory(ctx context.Context, historyID 
 	return fmt.Errorf("%w: %w", ErrUnchanged, errors.Join(failures...))
 }
 
-// listHeads returns the last committed record of each history of the fleet, in descending order.
-func (d *trackerDiscovery) listHeads(ctx context.Context, includesStrays bool) ([]*record.Record, error) {
+// listHeads returns the last committed record of each history of the fleet, in descending order. backup may be nil.
+// It is a head only if no tracker or node has that record or a later one.
+func (d *trackerDiscovery) listHeads(ctx context.Context, backup *record.Record) ([]*record.Record, error) {
 	var records []*record.Record
 	for _, tracker := range d.answered {
-		newest := tracker.Head.Newest
-		if records = append(append(records, newest), tracker.Head.Forks...); includesStrays {
-			records = append(records, tracker.Head.Strays...)
-		} else if err := trackerclient.CheckSameFleet(newest, d.newest); err != nil {
-			return nil, fmt.Errorf("%w, or use --merge-strays", err)
+		if err := trackerclient.CheckSameFleet(tracker.Head.Newest, d.newest); err != nil {
+			return nil, err
 		}
+		records = append(append(records, tracker.Head.Newest), tracker.Head.Forks...)
 	}
 	heads := record.ListHeads(records...)
-	if includesStrays {
-		return heads, d.checkStraysKnown(heads)
-	}
 	for _, head := range heads {
 		if trackerclient.CheckSameFleet(head, d.newest) != nil && d.client.HasUnlistedMember(ctx, d.answered, head) {
-			return nil, fmt.Errorf("most servers follow the trackers %q, which are running; correct the servers' --tracker flags, or use --merge-strays", head.State.Trackers.Addresses)
+			return nil, fmt.Errorf("most servers follow the trackers %q, which are running; correct the servers' --tracker flags", head.State.Trackers.Addresses)
 		}
 	}
-	return heads, nil
+	switch {
+	case slices.ContainsFunc(heads, func(head *record.Record) bool { return head.Includes(backup) }):
+		return heads, nil
+	case len(heads) > 0 && !slices.ContainsFunc(heads, backup.CompetesWith):
+		return nil, fmt.Errorf("the backup belongs to %s, and the trackers to %s", backup.State.DescribeFleet(), heads[0].State.DescribeFleet())
+	}
+	return record.ListHeads(append(heads, backup)...), nil
 }
 
 // addPending replaces each of heads with its pending children, which an absent member may have committed.

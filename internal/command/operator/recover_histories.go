@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,15 +10,14 @@ import (
 
 // History describes one of the histories among which a recovery selects.
 type History struct {
-	ID        string `json:"id"`
-	FleetName string `json:"fleet_name"`
+	// Position is that of its last record.
+	Position  record.Position `json:"position"`
+	FleetName string          `json:"fleet_name"`
 	// HasReplacedKey is set if another history has a later key rotation.
 	HasReplacedKey   bool              `json:"has_replaced_key"`
 	IsSelected       bool              `json:"is_selected"`
 	TrackerAddresses []string          `json:"tracker_addresses"`
 	ActiveReleases   map[string]string `json:"active_releases"` // NAME~DIGEST, by channel
-	// PossibleRollbacks has the fallback, as NAME~DIGEST, of each channel whose plan rolls back on failure, and has no known result.
-	PossibleRollbacks map[string]string `json:"possible_rollbacks"`
 	// Commands are those that the selected history lacks or, without one, that any other lacks, oldest first.
 	Commands []HistoryCommand `json:"commands"`
 	// UnlistedCommandCount is the number of further ones, whose records the trackers do not have.
@@ -31,21 +29,18 @@ type HistoryCommand struct {
 	Position  record.Position `json:"position"`
 	Action    record.Action   `json:"action"`
 	Channel   string          `json:"channel"`
-	Release   string          `json:"release"` // the staged release of Channel after the command, or else the active one
+	Release   string          `json:"release"` // the one that Action concerns, or empty
 	Operator  string          `json:"operator"`
 	CreatedAt time.Time       `json:"created_at"`
 }
 
-// SelectionError reports that the options of a recovery select none of Histories, or several that differ.
-type SelectionError struct{ Histories []History }
-
-func (e *SelectionError) Error() string {
-	var ids []string
-	for _, history := range e.Histories {
-		ids = append(ids, history.ID)
-	}
-	return fmt.Sprintf("the fleet has the histories %q; select one with --history ID, or name its active releases with --release [CHANNEL=]NAME", ids)
+// SelectionError reports that the options of a recovery select none of Histories.
+type SelectionError struct {
+	Reason    string
+	Histories []History
 }
+
+func (e *SelectionError) Error() string { return e.Reason }
 
 // describeHistories describes each of heads with the commands among records. selected may be nil.
 func describeHistories(heads []*record.Record, selected *record.Record, records []*record.Record) (histories []History) {
@@ -57,9 +52,8 @@ func describeHistories(heads []*record.Record, selected *record.Record, records 
 	}
 	for _, head := range heads {
 		history := History{
-			ID: head.GetHistoryID().String(), FleetName: head.State.GetFleetName(), HasReplacedKey: head.Signer.Generation < heads[0].Signer.Generation,
+			Position: head.State.Position, FleetName: head.State.GetFleetName(), HasReplacedKey: head.Signer.Generation < heads[0].Signer.Generation,
 			IsSelected: head == selected, TrackerAddresses: head.State.Trackers.Addresses, ActiveReleases: map[string]string{}, Commands: []HistoryCommand{},
-			PossibleRollbacks: planEvidence{}.listPossibleRollbacks(head),
 		}
 		for name, channel := range head.State.Channels {
 			if channel.Active != nil {
@@ -82,11 +76,8 @@ func describeHistories(heads []*record.Record, selected *record.Record, records 
 
 func newHistoryCommand(state record.State) HistoryCommand {
 	command := HistoryCommand{Position: state.Position, Action: state.Action, Channel: state.ActionChannel, Operator: state.Operator, CreatedAt: state.CreatedAt}
-	channel := state.GetChannel(state.ActionChannel)
-	if failed := fleetstatus.FindRolledBackRelease(channel, channel.Active); failed != nil && state.Action == record.ActionDeploy {
-		command.Release = failed.Name
-	} else if target := getTarget(channel); target != nil {
-		command.Release = target.Name
+	if release, _ := fleetstatus.DescribeCommand(&state); release != nil {
+		command.Release = release.Name
 	}
 	return command
 }

@@ -12,7 +12,6 @@ import (
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // testSigner builds signed histories as the commands do, without a tracker.
@@ -20,7 +19,7 @@ type testSigner struct {
 	t        *testing.T
 	operator *Operator
 	fleet    *credentialstest.Fleet
-	records  *[]*record.Record // that have changed the settings, as the trackers have them
+	records  *[]*record.Record // as the trackers have them
 }
 
 // newTestSigner also returns the first record of a fleet.
@@ -44,9 +43,7 @@ func (s testSigner) applyChanges(head *record.Record, changes ...stateChange) *r
 		var err error
 		head, err = s.operator.signChange(s.t.Context(), head, change)
 		require.NoError(s.t, err)
-		if head.State.Action == record.ActionLimit {
-			*s.records = append(*s.records, head)
-		}
+		*s.records = append(*s.records, head)
 	}
 	return head
 }
@@ -54,7 +51,7 @@ func (s testSigner) applyChanges(head *record.Record, changes ...stateChange) *r
 // recoverHistories returns a recovery that continues selected.
 func (s testSigner) recoverHistories(selected *record.Record, discarded ...*record.Record) *record.Record {
 	s.t.Helper()
-	prepared, err := s.operator.signRecovery(s.t.Context(), selected.State.Trackers.Addresses, selected, record.ListHeads(append(discarded, selected)...), RecoveryOptions{records: *s.records})
+	prepared, err := s.operator.signRecovery(s.t.Context(), selected.State.Trackers.Addresses, selected, record.ListHeads(append(discarded, selected)...), RecoveryOptions{})
 	require.NoError(s.t, err)
 	for _, head := range append(discarded, selected) {
 		require.True(s.t, prepared.child.Includes(head))
@@ -103,100 +100,6 @@ func TestRecoveryKeepsTheCommandsOfASelectedHistoryWithALowerEpoch(t *testing.T)
 	}
 }
 
-func TestRecoveryKeepsTheStricterOfTwoChanges(t *testing.T) {
-	signer, common := newTestSigner(t)
-	common = signer.applyChanges(common, setLimits(record.Limits{RackIngressBitsPerSecond: 5, SiteLinkBitsPerSecond: 5}, "x"))
-	a := signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 7, SiteLinkBitsPerSecond: 3}, "a", "x"))
-	b := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{SiteLinkBitsPerSecond: 4}, "b", "x"))
-	for _, actual := range []record.State{signer.recoverHistories(a, b).State, signer.recoverHistories(b, a).State} {
-		require.Equal(t, record.Limits{IsPaused: true, RackIngressBitsPerSecond: 7, SiteLinkBitsPerSecond: 3}, actual.Limits)
-		require.Equal(t, []string{"a", "b", "x"}, actual.CordonedNames)
-	}
-}
-
-func TestRecoveryKeepsTheRestrictionsThatTheOtherSideHasNotContradicted(t *testing.T) {
-	signer, common := newTestSigner(t)
-	common = signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5}, "lifted", "unchanged"))
-	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}, "unchanged"), commitTo(record.DefaultChannel, "fix", false))
-	discarded := signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5, SiteLinkBitsPerSecond: 9}, "added", "lifted"))
-	actual := signer.recoverHistories(selected, discarded).State
-	require.Equal(t, record.Limits{SiteLinkBitsPerSecond: 9}, actual.Limits)
-	require.Equal(t, []string{"added", "unchanged"}, actual.CordonedNames)
-}
-
-func TestRecoveryKeepsTheCommandsThatTheOtherSideHasNotContradicted(t *testing.T) {
-	signer, common := newTestSigner(t)
-	limits := record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5, SiteLinkBitsPerSecond: 5}
-	common = signer.applyChanges(common, commitTo(record.DefaultChannel, "v1", false), setLimits(limits, "x", "y"))
-	discarded := signer.applyChanges(common, editChannel(record.DefaultChannel, (*channelEdit).clearHalt), setLimits(record.Limits{SiteLinkBitsPerSecond: 9}, "y"))
-	actual := signer.recoverHistories(signer.recoverHistories(common), discarded).State
-	require.Contains(t, []record.Limits{discarded.State.Limits, limits}, actual.Limits)
-	require.Contains(t, [][]string{{"y"}, {"x", "y"}}, actual.CordonedNames)
-	require.Equal(t, "v1", actual.GetChannel(record.DefaultChannel).Active.Name)
-	knownissue.ExpectFailure(t, "a recovery ends the resume, the higher cap, the uncordon and the clear-halt of a discarded history",
-		actual.Limits == limits && len(actual.CordonedNames) == 2 && actual.GetChannel(record.DefaultChannel).HaltClearedPosition == record.Position{})
-}
-
-func TestRecoveryRestoresNoLiftedRestrictionIfTheForkIsPruned(t *testing.T) {
-	signer, common := newTestSigner(t)
-	common = signer.applyChanges(common, setLimits(record.Limits{IsPaused: true, RackIngressBitsPerSecond: 5}, "lifted"), keepState)
-	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}))
-	unchanged := signer.applyChanges(common, commitTo(record.DefaultChannel, "fix", false))
-	changed := signer.applyChanges(unchanged, setLimits(common.State.Limits, "added", "lifted"))
-	*signer.records = []*record.Record{unchanged}
-	for discarded, expected := range map[*record.Record][]string{unchanged: nil, changed: {"added"}} {
-		actual := signer.recoverHistories(selected, discarded).State
-		require.Zero(t, actual.Limits)
-		require.ElementsMatch(t, expected, actual.CordonedNames)
-	}
-}
-
-func TestSecondRecoveryRestoresNoLiftedRestriction(t *testing.T) {
-	signer, common := newTestSigner(t)
-	common = signer.applyChanges(common, setLimits(record.Limits{RackIngressBitsPerSecond: 5}, "lifted"))
-	fork := signer.recoverHistories(signer.recoverHistories(common), signer.applyChanges(common, setLimits(record.Limits{})))
-	require.True(t, fork.State.HasSettingsOf(common.State))
-	*signer.records = append(*signer.records, fork)
-	selected := signer.applyChanges(signer.recoverHistories(fork), setLimits(record.Limits{}))
-	actual := signer.recoverHistories(selected, signer.applyChanges(fork, commitTo(record.DefaultChannel, "fix", false))).State
-	require.Zero(t, actual.Limits)
-	require.Empty(t, actual.CordonedNames)
-}
-
-func TestRecoveryKeepsACordonThatWasLiftedAndSetAgain(t *testing.T) {
-	signer, common := newTestSigner(t)
-	limits := record.Limits{IsPaused: true, SiteLinkBitsPerSecond: 5}
-	common = signer.applyChanges(common, setLimits(limits, "lifted", "repeated"))
-	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}))
-	discarded := signer.applyChanges(common, setLimits(record.Limits{}, "lifted"), setLimits(limits, "lifted", "repeated"))
-	actual := signer.recoverHistories(selected, discarded).State
-	require.Equal(t, limits, actual.Limits)
-	require.Equal(t, []string{"repeated"}, actual.CordonedNames)
-
-	*signer.records = []*record.Record{common}
-	actual = signer.recoverHistories(selected, discarded).State
-	require.Equal(t, limits, actual.Limits)
-	require.Contains(t, actual.CordonedNames, "repeated", "no tracker has the record that lifted it")
-}
-
-func TestRecoveryRestoresNoLiftedCordonWithoutTheRecordsOfTheDiscardedHistory(t *testing.T) {
-	signer, common := newTestSigner(t)
-	common = signer.applyChanges(common, setLimits(record.Limits{}, "lifted"))
-	selected := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{}))
-	discarded := signer.applyChanges(common, keepState, setLimits(record.Limits{}, "added", "lifted"))
-	actual := signer.recoverHistories(selected, discarded).State
-	require.True(t, actual.IsCordoned("added"))
-	knownissue.ExpectFailure(t, "a recovery restores a lifted cordon if no tracker has the records that would show whether the other side has set it again", actual.IsCordoned("lifted"))
-}
-
-func TestRecoveryThatAddsRestrictionsChangesTheSettingsPosition(t *testing.T) {
-	signer, common := newTestSigner(t)
-	discarded := signer.applyChanges(signer.recoverHistories(common), setLimits(record.Limits{IsPaused: true}))
-	actual := signer.recoverHistories(signer.applyChanges(common, keepState), discarded).State
-	require.True(t, actual.Limits.IsPaused)
-	require.Equal(t, actual.Position, actual.SettingsPosition)
-}
-
 func TestRecoveryOfAnEmptiedMemberNeedsTheAuthority(t *testing.T) {
 	signer, head := newTestSigner(t)
 	options := RecoveryOptions{hasEmptiedMember: true, LoadAuthority: func() (*credentials.Authority, error) { return nil, os.ErrNotExist }}
@@ -215,7 +118,7 @@ func TestRecoveryListsTheDiscardedCommands(t *testing.T) {
 	heads, records := record.ListHeads(selected, uploading), []*record.Record{common, published, published}
 
 	actual := describeHistories(heads, selected, records)
-	require.Equal(t, published.GetHistoryID().String(), actual[0].ID)
+	require.Equal(t, uploading.State.Position, actual[0].Position)
 	require.Len(t, actual[0].Commands, 1)
 	require.Equal(t, "fix", actual[0].Commands[0].Release)
 	require.Equal(t, 1, actual[0].UnlistedCommandCount)
@@ -230,16 +133,6 @@ func TestRecoveryKeepsTheStagedReleaseOfTheSelectedSide(t *testing.T) {
 		commitTo(record.DefaultChannel, "checkpoint", true), commitTo(record.DefaultChannel, "v3", true))
 	actual := signer.recoverHistories(selected, signer.applyChanges(common, commitTo(record.DefaultChannel, "other", false)))
 	require.Equal(t, selected.State.GetChannel(record.DefaultChannel).Staged, actual.State.GetChannel(record.DefaultChannel).Staged)
-}
-
-func TestPublicationThatARecoveryEndsDoesNotReplaceTheOtherSidesFix(t *testing.T) {
-	signer, common := newTestSigner(t)
-	isolated := signer.applyChanges(common, keepState, editChannel(record.DefaultChannel, func(channel *channelEdit) error {
-		channel.addPublication("v2")
-		return nil
-	}))
-	model := fleetModel{state: signer.recoverHistories(isolated, signer.applyChanges(common, commitTo(record.DefaultChannel, "fix", false))).State}
-	require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
 }
 
 func TestFullRecordRefusesPublicationsButNotARollback(t *testing.T) {
@@ -280,22 +173,18 @@ func TestRecoveryWithoutAMajorityOfTheMembersNeedsTheAuthority(t *testing.T) {
 	require.Error(t, head.CheckRecoveryApproval(signer.fleet.Node, approved), "an approval applies to one recovery")
 }
 
-func TestPublicationThatARecoveryOrARemovalEndsDoesNotReplaceALaterFix(t *testing.T) {
+func TestPublicationThatARemovalEndsDoesNotReplaceALaterFix(t *testing.T) {
 	signer, common := newTestSigner(t)
 	reserved := signer.applyChanges(common, editChannel(record.DefaultChannel, func(channel *channelEdit) error {
 		channel.addPublication("v2")
 		return nil
 	}))
-	recovered := signer.recoverHistories(signer.applyChanges(reserved, keepState), signer.applyChanges(reserved, keepState))
 	removed := signer.applyChanges(reserved, editChannel(record.DefaultChannel, func(channel *channelEdit) error {
 		channel.removeChannel()
 		return nil
 	}))
-	for _, head := range []*record.Record{recovered, removed} {
-		model := fleetModel{state: head.State}
-		require.Error(t, model.applyChange(modelPublication{reservation: reserved.State.Position, release: newRelease("v2")}.commitRelease))
-		model.publishRelease(t, "fix", false)
-		require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
-	}
-	(&fleetModel{state: recovered.State}).publishRelease(t, "v2", false)
+	model := fleetModel{state: removed.State}
+	require.Error(t, model.applyChange(modelPublication{reservation: reserved.State.Position, release: newRelease("v2")}.commitRelease))
+	model.publishRelease(t, "fix", false)
+	require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
 }

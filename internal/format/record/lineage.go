@@ -46,10 +46,6 @@ func (s Segment) hasEpochOf(other Segment) bool {
 	return s.GroupID == other.GroupID && s.Last.hasEpochOf(other.Last)
 }
 
-func (s Segment) spansPosition(position Position) bool {
-	return position.Sequence > 0 && s.Last.hasEpochOf(position) && position.Sequence <= s.Last.Sequence
-}
-
 // hasLastCommandOf reports whether l names the last of other.CommandPrefixes.
 func (l Lineage) hasLastCommandOf(other Segment) bool {
 	last := len(other.CommandPrefixes) - 1

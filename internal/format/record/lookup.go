@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -28,27 +27,13 @@ func (c Channel) FindCommittedRelease(name string) *Release {
 }
 
 // FindInHistory returns a copy of the release that name has in channel under s, from the last of history that describes it, or nil.
-// history may have the records of a discarded history, whose release is called NAME~DIGEST if s binds its name to other files.
-func (s State) FindInHistory(history []*Record, channel, name string) (discarded *Release) {
+// history may have the records of a discarded history, whose release counts only if s binds its name to no other manifest.
+func (s State) FindInHistory(history []*Record, channel, name string) *Release {
 	binding, _ := s.Names.FindBinding(channel, name)
-	markers := s.Names.IndexDiscardMarkers()
 	for _, stored := range slices.Backward(history) {
-		for _, release := range stored.State.GetChannel(channel).listCommittedReleases() {
-			isNamed := release.Name == name
-			if !isNamed && QualifyName(release.Name, release.ManifestDigest) == name {
-				original, _ := s.Names.FindBinding(channel, release.Name)
-				isNamed = original.HasContent() && !original.Matches(release)
-			}
-			if !isNamed || binding.HasContent() && !binding.Matches(release) {
-				continue
-			}
-			if !markers.IsDiscarded(channel, &release) && release.Name == name {
-				return &release
-			}
-			// The selected history may have the same files with other cuts, and its nodes only that manifest.
-			release.Name = name
-			discarded = cmp.Or(discarded, &release)
+		if release := stored.State.GetChannel(channel).FindCommittedRelease(name); release != nil && (!binding.HasContent() || binding.HasDigest(release.ManifestDigest)) {
+			return release
 		}
 	}
-	return discarded
+	return nil
 }

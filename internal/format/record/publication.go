@@ -58,7 +58,7 @@ func (c Channel) GetNewestUpload() *Release {
 
 // IsEmpty reports whether the channel has neither a release nor a publication. A state does not list such a channel.
 func (c Channel) IsEmpty() bool {
-	return c.Active == nil && c.Staged == nil && len(c.Publications) == 0
+	return c.Active == nil && c.Staged == nil && len(c.Publications) == 0 && len(c.Retained) == 0
 }
 
 // OmitPublications returns s without the publications at positions, and without the channels that this empties.
