@@ -1,8 +1,10 @@
 package flowcontrol
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -23,11 +25,9 @@ const (
 	typicalQueuePeriod = 500 * time.Millisecond
 	minTypicalQueue    = time.Millisecond
 
-	// The delay of an unloaded path varies too. That noise is taken to be minNoise, plus the hosts' own
-	// round trip, plus 1/distanceNoiseDivisor of the path's, and at most maxNoise.
-	minNoise             = 400 * time.Microsecond
-	maxNoise             = 3 * time.Millisecond
-	distanceNoiseDivisor = 16
+	// The delay of an unloaded path varies too. That noise is taken to be minNoise plus TCP's least round trip to the site, and at most maxNoise.
+	minNoise = 400 * time.Microsecond
+	maxNoise = 3 * time.Millisecond
 )
 
 // Delay describes the path from a peer. The zero value means that no probe has returned.
@@ -45,15 +45,28 @@ type Delay struct {
 type Probe struct {
 	SentAt, ReceivedAt time.Time
 	PeerTime           time.Duration // of the answer, on a monotonic clock with any epoch
-	// HostRoundTrip is the lowest round trip to any peer, usually one in the same rack. It is
-	// microseconds on switches, and up to milliseconds where software forwards the packets.
-	HostRoundTrip time.Duration
+	// KernelRoundTrip is the least that TCP has measured. It is microseconds on switches, and up to milliseconds where software forwards the packets.
+	KernelRoundTrip time.Duration
 }
 
-// Site is shared by the estimators and stripe controllers of the peers in one site. The zero value is ready for use.
+// Site is shared by the links from one site. The zero value is ready for use, and it is safe for concurrent use.
 type Site struct {
-	roundTrip   delayFilter
-	stripeCount int // the latest that a peer with several stripes has kept
+	mutex           sync.Mutex
+	roundTrip       delayFilter
+	kernelRoundTrip time.Duration // the least of any link
+	connectionCount int           // the latest that a link with several connections has kept
+}
+
+func (s *Site) getConnectionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.connectionCount
+}
+
+func (s *Site) setConnectionCount(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connectionCount = count
 }
 
 // DelayEstimator derives the Delay of one peer. The zero value is ready for use.
@@ -75,6 +88,8 @@ func (e *DelayEstimator) GetProbeInterval() time.Duration {
 
 // AddProbe records a probe of a peer in site.
 func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
+	site.mutex.Lock()
+	defer site.mutex.Unlock()
 	now := probe.ReceivedAt
 	if e.startedAt.IsZero() {
 		e.startedAt, e.epoch = now, now.Add(-probe.PeerTime)
@@ -84,7 +99,8 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	e.roundTrip.addSample(now, now.Sub(probe.SentAt), filterDuration)
 	site.roundTrip.addSample(now, now.Sub(probe.SentAt), 0)
 
-	noise := min(minNoise+probe.HostRoundTrip+site.roundTrip.getBase()/distanceNoiseDivisor, maxNoise)
+	site.kernelRoundTrip = min(cmp.Or(site.kernelRoundTrip, probe.KernelRoundTrip), probe.KernelRoundTrip)
+	noise := min(minNoise+site.kernelRoundTrip, maxNoise)
 	// A path that is first probed under load takes the queues for part of its base. Half of them count as the data's.
 	// What remains after a drain is distance.
 	var hiddenQueue time.Duration

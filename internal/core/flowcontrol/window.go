@@ -7,8 +7,8 @@
 // of its uplink. When other traffic builds a queue, the round trip grows and the
 // rate falls at once, without any message.
 //
-// While the queue is empty, a window grows. Once it is too large to be the limit,
-// the number of connections does.
+// While the queue is empty, a window grows. The number of connections is what it
+// takes to fill the window, given what TCP lets one of them send in a round trip.
 package flowcontrol
 
 import (
@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// UpdateInterval is the least time between two samples of a connection.
+	// UpdateInterval is the least time between two samples of a link.
 	UpdateInterval = 10 * time.Millisecond
-	// MaxWindowBytes exceeds Linux's largest default receive buffer.
+	// MaxWindowBytes bounds the window of one connection, and exceeds Linux's largest default receive buffer.
 	MaxWindowBytes = 32 << 20
 
 	// minRate, in bytes per second, delivers two TLS records a second, so that a connection that yields never seems stalled.
@@ -62,16 +62,27 @@ const (
 	drainDuration = 50 * time.Millisecond
 )
 
-// Sample describes a connection that is receiving.
+// Sample describes a link that is receiving.
 type Sample struct {
 	Time          time.Time
 	ReceivedBytes int // since the previous sample
 	BudgetBytes   int // sum over the unanswered requests
 	SegmentBytes  int
-	Delay         Delay
+	// ConnectionCount is the number of open connections that carry blocks.
+	ConnectionCount int
+	Sender          SenderState
+	Delay           Delay
 }
 
-// Window is the receive window of one connection. The zero value is ready for use.
+// SenderState is what the sender reports with each probe.
+type SenderState struct {
+	// StarvedTime is the total time for which it has had room for a block, but no payload.
+	StarvedTime time.Duration
+	// ConnectionBytes is what TCP lets one connection send in a round trip, on average.
+	ConnectionBytes int
+}
+
+// Window is the receive window of one link, which its connections share equally. The zero value is ready for use.
 type Window struct {
 	rate      float64 // bytes per second, while requests were waiting
 	meanRate  float64 // the same over about meanRateSampleCount samples
@@ -81,10 +92,11 @@ type Window struct {
 	startedAt, sampledAt time.Time // of the first and the latest sample
 	startupRate          float64   // the highest of one sample
 
-	pathBytes             float64   // the part of the window that is not queued
-	measuredAt            time.Time // of the latest Delay
-	queuedAt, saturatedAt time.Time
-	isSaturated           bool
+	pathBytes  float64   // the part of the window that is not queued
+	measuredAt time.Time // of the latest Delay
+	queuedAt   time.Time
+	// isSaturated is set while something other than the window and a queue limits the rate, such as loss, a policer or the socket buffers.
+	isSaturated bool
 }
 
 // MarkIdle records that the connection has run out of requests, so the window was not its limit.
@@ -95,11 +107,7 @@ func (w *Window) MarkIdle() {
 	}
 }
 
-// IsSaturated reports whether something other than the window and the link limits
-// the connection, such as loss, a policer or the socket buffers.
-func (w *Window) IsSaturated() bool { return w.isSaturated }
-
-// AddSample returns the new size of the window.
+// AddSample returns the new window of each connection.
 func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	w.updateRate(sample)
 	delay, budgetBytes := sample.Delay, w.computeBudget(sample)
@@ -109,15 +117,11 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	w.pathBytes = min(max(w.pathBytes, lowest), highest)
 	windowBytes := max(w.pathBytes, w.updateStartupWindow(sample)) + budgetBytes
 
-	if delay.Queue == 0 && w.rate > 0 && w.pathBytes > saturatedRoundTripCount*w.rate*delay.RoundTrip.Seconds() {
-		w.saturatedAt = sample.Time
-	}
-	w.isSaturated = sample.Time.Sub(w.saturatedAt) <= maxRoundTripCount*delay.BaseRoundTrip
-
+	w.isSaturated = delay.Queue == 0 && w.rate > 0 && w.pathBytes > saturatedRoundTripCount*w.rate*delay.RoundTrip.Seconds()
 	if time.Duration(sample.Time.UnixNano())%baseInterval < drainDuration && !w.isSaturated {
 		windowBytes = lowest / 2
 	}
-	windowBytes = max(windowBytes, minRate*delay.RoundTrip.Seconds())
+	windowBytes = max(windowBytes, minRate*delay.RoundTrip.Seconds()) / float64(max(sample.ConnectionCount, 1))
 	segmentBytes := float64(max(sample.SegmentBytes, 1))
 	return int(min((max(math.Floor(windowBytes/segmentBytes), 1)+spareSegmentShare)*segmentBytes, MaxWindowBytes))
 }

@@ -1,99 +1,11 @@
 package flowcontrol
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
-
-const (
-	linkRate        = 125e6 // bytes per second
-	linkBudgetBytes = linkRate * 0.002
-	modelStep       = time.Millisecond
-	modelFlowCount  = 3
-)
-
-type modelFlow struct {
-	Window
-	DelayEstimator
-
-	site          Site
-	windowBytes   float64
-	receivedBytes float64
-	probes        []Probe // in flight
-	probedAt      time.Time
-}
-
-// linkModel is a fluid model of window-limited flows through one queue.
-type linkModel struct {
-	baseRoundTrip  time.Duration
-	reverseDelay   time.Duration // queued ahead of the acknowledgements
-	meanStall      time.Duration // of a host; a third of the probes escape it
-	budgetBytes    float64
-	competingBytes float64 // the window of the service's flow
-	maxFlowRate    float64 // 0 is unlimited
-	clockDrift     float64 // of the peer
-
-	start, now time.Time
-	flows      [modelFlowCount]modelFlow
-	queueBytes float64
-	random     *rand.Rand
-}
-
-func newLinkModel(baseRoundTrip time.Duration) *linkModel {
-	start := time.Unix(1e9+1, 0)
-	return &linkModel{baseRoundTrip: baseRoundTrip, budgetBytes: linkBudgetBytes, start: start, now: start, random: rand.New(rand.NewPCG(1, 2))}
-}
-
-// runFor returns the flows' share of the link, and the mean queueing delay.
-func (m *linkModel) runFor(duration time.Duration) (share float64, meanQueue time.Duration) {
-	stepCount := int(duration / modelStep)
-	for range stepCount {
-		m.now = m.now.Add(modelStep)
-		queue := time.Duration(m.queueBytes / linkRate * float64(time.Second))
-		roundTripSeconds := max(m.baseRoundTrip+queue+m.reverseDelay+m.meanStall, modelStep).Seconds()
-		arrivalRate, competingRate := 0.0, m.competingBytes/roundTripSeconds
-		var rates [modelFlowCount]float64
-		for index := range m.flows {
-			if rates[index] = m.flows[index].windowBytes / roundTripSeconds; m.maxFlowRate > 0 {
-				rates[index] = min(rates[index], m.maxFlowRate)
-			}
-			arrivalRate += rates[index]
-		}
-		deliveredShare := min(linkRate, arrivalRate+competingRate+m.queueBytes/modelStep.Seconds()) / max(arrivalRate+competingRate, 1)
-		for index := range m.flows {
-			m.flows[index].receivedBytes += deliveredShare * rates[index] * modelStep.Seconds()
-			m.updateFlow(&m.flows[index], queue)
-		}
-		m.queueBytes = max(m.queueBytes+(arrivalRate+competingRate-linkRate)*modelStep.Seconds(), 0)
-		share += deliveredShare * arrivalRate / linkRate / float64(stepCount)
-		meanQueue += queue
-	}
-	return share, meanQueue / time.Duration(stepCount)
-}
-
-func (m *linkModel) updateFlow(flow *modelFlow, queue time.Duration) {
-	for len(flow.probes) > 0 && !flow.probes[0].ReceivedAt.After(m.now) {
-		flow.AddProbe(&flow.site, flow.probes[0])
-		flow.probes = flow.probes[1:]
-	}
-	if m.now.Sub(m.start)%UpdateInterval != modelStep {
-		return
-	}
-	if m.now.Sub(flow.probedAt) >= flow.GetProbeInterval() {
-		answeredAt, stall := m.now.Add(m.baseRoundTrip/2+m.reverseDelay), time.Duration(m.random.IntN(3))*m.meanStall
-		flow.probedAt, flow.probes = m.now, append(flow.probes, Probe{
-			SentAt: m.now, ReceivedAt: answeredAt.Add(m.baseRoundTrip/2 + queue + stall),
-			PeerTime: time.Hour + time.Duration(float64(answeredAt.Sub(m.start))*(1+m.clockDrift)),
-		})
-	}
-	flow.windowBytes = float64(flow.AddSample(Sample{
-		Time: m.now, ReceivedBytes: int(flow.receivedBytes), BudgetBytes: int(m.budgetBytes / modelFlowCount), SegmentBytes: 1448, Delay: flow.GetDelay(),
-	}))
-	flow.receivedBytes = 0
-}
 
 func TestWindowsFillIdleLinkWithShortQueue(t *testing.T) {
 	for name, configure := range map[string]func(*linkModel){
@@ -116,7 +28,7 @@ func TestWindowsFillIdleLinkWithShortQueue(t *testing.T) {
 				require.Greater(t, share, 0.96, duration)
 				require.Less(t, meanQueue, 8*time.Millisecond, duration)
 			}
-			require.False(t, model.flows[0].IsSaturated())
+			require.Equal(t, 1, model.flows[0].counter.GetCount())
 		})
 	}
 }
@@ -145,12 +57,12 @@ func TestWindowsRecoverFromLongerRoute(t *testing.T) {
 	require.Greater(t, share, 0.95)
 }
 
-func TestPolicedFlowIsSaturatedWithBoundedWindow(t *testing.T) {
+func TestConnectionsPassAPolicer(t *testing.T) {
 	model := newLinkModel(200 * time.Microsecond)
 	model.maxFlowRate = linkRate / 10
 	model.runFor(time.Second)
-	require.True(t, model.flows[0].IsSaturated())
-	require.Less(t, model.flows[0].windowBytes, linkBudgetBytes)
+	share, _ := model.runFor(10 * time.Second)
+	require.Greater(t, share, 0.9)
 }
 
 func TestLatePathSeesQueueThroughItsSite(t *testing.T) {

@@ -19,14 +19,11 @@ const (
 // bufferPools holds a pool per size class.
 var bufferPools [4 * (32 - minBufferShift)]sync.Pool
 
-// frameBuffer is a pooled frame: a header followed by its payload, so that a
-// piece goes out in one write with no copy to join the two.
+// frameBuffer is a pooled frame: a header followed by its payload.
 type frameBuffer struct {
 	bytes     []byte
 	sizeClass int
-
-	isEncrypted bool // the payload is ciphertext under key
-	key         transport.PayloadKey
+	key       transport.PayloadKey // of an encrypted payload
 }
 
 // findSizeClass returns the smallest class that holds payloadBytes, and its capacity.
@@ -47,7 +44,6 @@ func allocateFrame(h header) *frameBuffer {
 	if !isPooled {
 		frame = &frameBuffer{bytes: make([]byte, headerBytes+capacity+transport.PayloadOverhead), sizeClass: sizeClass}
 	}
-	frame.isEncrypted = false
 	frame.setHeader(h)
 	return frame
 }

@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
-	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/service/exchange/exchangepb"
 	"rackswarm/internal/service/transport"
 )
@@ -20,8 +18,7 @@ import (
 // The ALPN names and the version of the peer protocol.
 const (
 	controlProtocol = "rackswarm-control/1"
-	dataProtocol    = "rackswarm-data/2"
-	probeProtocol   = "rackswarm-probe/1"
+	dataProtocol    = "rackswarm-data/3"
 	protocolVersion = 2
 )
 
@@ -29,14 +26,12 @@ const (
 // larger reads bypass the buffer.
 const readBufferBytes = 512
 
-// connection is a control, data or probe connection to one peer.
+// connection is a control connection to one peer.
 type connection struct {
 	*transport.Conn
 
 	reader *bufio.Reader
 	hello  *exchangepb.Hello // nil on a dialled connection
-	// detachedReader is set on a dialled data connection.
-	detachedReader io.Reader
 }
 
 // newConnection makes the kernel fail conn once sent data stays unacknowledged,
@@ -47,7 +42,7 @@ func (e *Exchange) newConnection(conn *transport.Conn) (*connection, error) {
 		return nil, fmt.Errorf("socket is a %T, expected TCP", conn.GetSocket())
 	}
 	// A linger time of zero makes Close drop unsent bytes, which would cross an uplink unread.
-	if err := errors.Join(conn.SetUnsentLimit(minUnsentSocketBytes), conn.SetUserTimeout(e.limits.stallTimeout), socket.SetLinger(0)); err != nil {
+	if err := errors.Join(conn.SetUnsentLimit(maxUnsentControlBytes), conn.SetUserTimeout(e.limits.stallTimeout), socket.SetLinger(0)); err != nil {
 		return nil, fmt.Errorf("set socket options: %w", err)
 	}
 	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}, nil
@@ -73,8 +68,8 @@ func (c *connection) readHandshake(message proto.Message, timeout time.Duration)
 	return c.SetReadDeadline(time.Time{})
 }
 
-// dialPeer connects to peer. The connection is closed when ctx ends.
-func (e *Exchange) dialPeer(ctx context.Context, peer, protocol string) (*connection, error) {
+// dialMember connects to peer. ctx bounds only the connection setup.
+func (e *Exchange) dialMember(ctx context.Context, peer, protocol string) (*transport.Conn, error) {
 	e.mutex.Lock()
 	member, isKnown := e.fleet.FindMember(peer)
 	if session := e.sessions[peer]; session != nil && session.peerAddress != "" && session.listedAddress == member.Address {
@@ -89,6 +84,15 @@ func (e *Exchange) dialPeer(ctx context.Context, peer, protocol string) (*connec
 	conn, err := e.config.Dialer.DialStream(dialContext, member.Address, protocol)
 	if err != nil {
 		return nil, fmt.Errorf("dial %q: %w", peer, err)
+	}
+	return conn, nil
+}
+
+// dialPeer opens a control connection to peer, which is closed when ctx ends.
+func (e *Exchange) dialPeer(ctx context.Context, peer, protocol string) (*connection, error) {
+	conn, err := e.dialMember(ctx, peer, protocol)
+	if err != nil {
+		return nil, err
 	}
 	connection, err := e.newConnection(conn)
 	if err != nil {
@@ -108,9 +112,8 @@ func (e *Exchange) buildHello(peer string) *exchangepb.Hello {
 	return hello
 }
 
-// buildHandler returns a stream handler that checks the hello and calls serve
-// with the name of the peer. Run waits for the handler.
-func (e *Exchange) buildHandler(serve func(peer string, conn *connection)) func(context.Context, *transport.Conn) {
+// buildHandler returns a stream handler that calls accept. Run waits for the handler.
+func (e *Exchange) buildHandler(accept func(conn *transport.Conn) error) func(context.Context, *transport.Conn) {
 	return func(_ context.Context, conn *transport.Conn) {
 		e.mutex.Lock()
 		if e.lifetime.Err() != nil {
@@ -122,41 +125,41 @@ func (e *Exchange) buildHandler(serve func(peer string, conn *connection)) func(
 		defer e.goroutines.Done()
 		defer context.AfterFunc(e.lifetime, func() { conn.Close() })()
 
-		peer, connection, err := e.acceptHello(conn)
-		if err != nil {
+		if err := accept(conn); err != nil {
 			e.config.Logger.Debug("peer connection refused", "address", conn.RemoteAddr(), "error", err)
-			return
 		}
-		serve(peer, connection)
 	}
 }
 
-func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection, _ error) {
+func (e *Exchange) acceptControl(conn *transport.Conn) error {
 	connection, err := e.newConnection(conn)
 	if err != nil {
-		return "", nil, err
+		return err
 	}
-	var hello exchangepb.Hello
-	if err := connection.readHandshake(&hello, e.limits.stallTimeout); err != nil {
-		return "", nil, err
+	connection.hello = new(exchangepb.Hello)
+	if err := connection.readHandshake(connection.hello, e.limits.stallTimeout); err != nil {
+		return err
 	}
+	peer, err := e.checkHello(conn, connection.hello)
+	if err == nil {
+		e.serveControl(peer, connection)
+	}
+	return err
+}
+
+// checkHello returns the name of the peer that has sent hello on conn.
+func (e *Exchange) checkHello(conn *transport.Conn, hello *exchangepb.Hello) (peer string, _ error) {
 	switch self := e.config.Self.Name; {
 	case hello.GetVersion() != protocolVersion:
-		return "", nil, fmt.Errorf("protocol version is %d, expected %d", hello.GetVersion(), protocolVersion)
+		return "", fmt.Errorf("protocol version is %d, expected %d", hello.GetVersion(), protocolVersion)
 	case hello.GetRecipient() != self:
-		return "", nil, fmt.Errorf("recipient is %q, expected %q", hello.GetRecipient(), self)
+		return "", fmt.Errorf("recipient is %q, expected %q", hello.GetRecipient(), self)
 	case hello.GetSender() == "" || hello.GetSender() == self:
-		return "", nil, fmt.Errorf("sender %q is not the name of a peer", hello.GetSender())
-	case hello.GetStripe() >= flowcontrol.MaxStripeCount:
-		return "", nil, fmt.Errorf("stripe is %d, expected less than %d", hello.GetStripe(), flowcontrol.MaxStripeCount)
+		return "", fmt.Errorf("sender %q is not the name of a peer", hello.GetSender())
 	}
-	connection.hello = &hello
-	checkName := conn.GetPeer().CheckNodeName
 	if conn.GetPeer().CanPull() { // It must not replace the connections of a member, or become one.
-		checkName, hello.SenderAddress = conn.GetPeer().CheckPullName, ""
+		hello.SenderAddress = ""
+		return hello.GetSender(), conn.GetPeer().CheckPullName(hello.GetSender())
 	}
-	if err := checkName(hello.GetSender()); err != nil {
-		return "", nil, err
-	}
-	return hello.GetSender(), connection, nil
+	return hello.GetSender(), conn.GetPeer().CheckNodeName(hello.GetSender())
 }

@@ -97,10 +97,8 @@ func (e *Exchange) disconnectPeer(peer string) {
 	if session := e.sessions[peer]; session != nil {
 		e.closeSession(session, errPeerUnused)
 	}
-	for key, d := range e.downloaders {
-		if key.peer == peer {
-			d.closeConnection(errPeerUnused)
-		}
+	for _, d := range e.listDownloaders(peer) {
+		d.closeLink(errPeerUnused)
 	}
 }
 

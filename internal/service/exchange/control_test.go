@@ -194,7 +194,7 @@ func TestConnectionLimitsRefuseAndRecover(t *testing.T) {
 	} {
 		t.Run(protocol, func(t *testing.T) {
 			fleet := newTestFleet(t)
-			fleet.limits.maxControlSessions, fleet.limits.maxUploadConnections = 1, 1
+			fleet.limits.maxControlSessions, fleet.limits.maxUploadLinks = 1, 1
 			node := fleet.startNode("node")
 			waitForCount := func(expected int) { waitUntil(t, func() bool { return getCount(node.GetStatistics()) == expected }) }
 			first := fleet.dialNode("first", node, protocol)

@@ -1,16 +1,18 @@
 package exchange
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/service/piecelink"
+	"rackswarm/internal/service/transport"
 )
 
 var (
@@ -24,11 +26,12 @@ var (
 type fetch struct {
 	swarm.Transfer
 
+	requestID uint64
 	request   header
 	content   *sharedContent
 	base      *deltaBase // set if the request accepts a delta
 	sizeBytes int
-	// budgetBytes is its share of the connection's receive window, and queueDelay what the connection measured when it arrived.
+	// budgetBytes is its share of the link's receive window, and queueDelay what the link measured when it arrived.
 	budgetBytes  int
 	queueDelay   time.Duration
 	decodingTime time.Duration
@@ -36,37 +39,42 @@ type fetch struct {
 	// isFinished is set with FetchFinished. A cancelled fetch finishes at once,
 	// but stays listed until the peer answers it.
 	isFinished  bool
+	isArriving  bool // a block of its piece has arrived
 	isResumed   bool // it was cancelled and started again, so the peer may still confirm the cancellation
 	isWithdrawn bool // WithdrawPieces named the piece during its write
 }
 
 func (f *fetch) isImport() bool { return f.request.kind == kindRequestCrossRack }
 
-// downloader sends this node's requests to one peer over a data connection that
+// linkKey identifies a link in one direction. Fetches across racks have their own, which yields to other traffic.
+type linkKey struct {
+	peer        string
+	isCrossRack bool
+}
+
+// downloader sends this node's requests to one peer over a link that
 // it dials. Plain fields are guarded by Exchange.mutex.
 type downloader struct {
-	stripeKey
+	linkKey
 
 	exchange *Exchange
-	path     *peerPath
-	cancel   context.CancelFunc
-	outbox   outbox
+	link     *piecelink.Link
+	cancel   context.CancelCauseFunc
 
-	waiting     []*fetch // not sent, since the pipeline is full
-	sent        []*fetch // unanswered, oldest first
-	budgetBytes int      // sum over waiting and sent
-	window      flowcontrol.Window
-	updater     windowUpdater
+	sent          []*fetch // unanswered, oldest first
+	nextRequestID uint64
+	budgetBytes   int // sum over sent
 
-	unreportedBytes atomic.Int64 // piece bytes since the last BytesReceived
-	hasProgressed   atomic.Bool  // bytes arrived since the last maintenance run
-	isBlocked       atomic.Bool  // the reader waits for memory or the disk, not for the peer
+	reportedBytes int64        // the link's received bytes at the last BytesReceived
+	checkedBytes  int64        // the same at the last maintenance run
+	hasProgressed atomic.Bool  // a connection or a refusal arrived since then
+	blockedCount  atomic.Int32 // readers that wait for memory or the disk, not for the peer
 
 	lastActiveTime   time.Time
 	wasOnlyCancelled bool // at the previous maintenance run
 }
 
-// The functions of this file are called under Exchange.mutex, except runConnection.
+// The functions of this file are called under Exchange.mutex.
 
 func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	if e.resumeFetch(action.Transfer) {
@@ -87,22 +95,72 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		fetch.request.kind = kindRequestCrossRack
 	}
 
-	d := e.selectStripe(now, action.Peer).bypassQueue(fetch)
-	if len(d.sent) == 0 {
+	d := e.ensureDownloader(linkKey{action.Peer, action.IsCrossRack})
+	switch len(d.sent) {
+	case maxPipelinedRequests:
+		e.finishFetch(fetch, swarm.OutcomeBusy, 0)
+		return
+	case 0:
 		d.lastActiveTime = now
-		d.window.MarkIdle()
+		d.link.MarkIdle()
 	}
-	if fetch.budgetBytes > 0 {
-		e.ensureProber(now, d.peer, &d.path.prober)
-	}
-	d.enqueueFetch(fetch)
+	d.sendRequest(fetch)
 }
 
-func (d *downloader) enqueueFetch(fetch *fetch) {
-	d.budgetBytes += fetch.budgetBytes
-	d.wasOnlyCancelled = false
-	d.waiting = append(d.waiting, fetch)
-	d.fillPipeline()
+func (e *Exchange) ensureDownloader(key linkKey) *downloader {
+	if d := e.downloaders[key]; d != nil {
+		return d
+	}
+	ctx, cancel := context.WithCancelCause(e.lifetime)
+	d := &downloader{exchange: e, linkKey: key, cancel: cancel}
+	greeting, _ := proto.Marshal(e.buildHello(key.peer)) // Only a name that is not UTF-8 fails, and the peer refuses that.
+	options := piecelink.Options{IsRemote: key.isCrossRack, Site: e.ensureSite(key.peer), StallTimeout: e.limits.stallTimeout}
+	d.link = piecelink.NewDialed(options, func(ctx context.Context) (*transport.Conn, error) {
+		conn, err := e.dialMember(ctx, key.peer, dataProtocol)
+		if err == nil && d.link.CountConnections() == 0 {
+			d.hasProgressed.Store(true)
+		}
+		return conn, err
+	}, greeting)
+	e.downloaders[key] = d
+	e.scheduleMaintenance()
+	e.goroutines.Go(func() {
+		err := d.link.Run(ctx, piecelink.Handlers{
+			OpenPayload:   d.openPiece,
+			HandleMessage: d.handleRefusal,
+		})
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		d.closeLink(err)
+	})
+	return d
+}
+
+// ensureSite returns the measurements that peer shares with the others in its site.
+func (e *Exchange) ensureSite(peer string) *flowcontrol.Site {
+	member, _ := e.fleet.FindMember(peer)
+	if e.sites[member.Site] == nil {
+		e.sites[member.Site] = new(flowcontrol.Site)
+	}
+	return e.sites[member.Site]
+}
+
+// listDownloaders returns the open links from peer.
+func (e *Exchange) listDownloaders(peer string) []*downloader {
+	return slices.DeleteFunc([]*downloader{e.downloaders[linkKey{peer, false}], e.downloaders[linkKey{peer, true}]}, func(d *downloader) bool { return d == nil })
+}
+
+func (d *downloader) sendRequest(fetch *fetch) {
+	fetch.requestID, d.nextRequestID = d.nextRequestID, d.nextRequestID+1
+	d.sent, d.wasOnlyCancelled = append(d.sent, fetch), false
+	d.addBudget(fetch.budgetBytes)
+	d.exchange.selectRequestEncodings(time.Now(), fetch)
+	d.link.SendMessage(fetch.request.encodeMessage(fetch.requestID))
+}
+
+func (d *downloader) addBudget(byteCount int) {
+	d.budgetBytes += byteCount
+	d.link.SetQueueBudget(d.budgetBytes)
 }
 
 // resumeFetch reports whether a cancelled fetch of transfer was still unanswered or being written,
@@ -116,8 +174,8 @@ func (e *Exchange) resumeFetch(transfer swarm.Transfer) bool {
 		}
 		return isMatch
 	}
-	for index := range flowcontrol.MaxStripeCount {
-		if d := e.downloaders[stripeKey{transfer.Peer, index}]; d != nil && slices.ContainsFunc(d.sent, resumeIfMatch) {
+	for _, d := range e.listDownloaders(transfer.Peer) {
+		if slices.ContainsFunc(d.sent, resumeIfMatch) {
 			d.wasOnlyCancelled = false
 			return true
 		}
@@ -135,24 +193,12 @@ func (e *Exchange) resumeFetch(transfer swarm.Transfer) bool {
 // cancelFetch finishes the fetch of transfer at once, whatever the state of the
 // peer. A piece that has arrived already finishes with the result of its write.
 func (e *Exchange) cancelFetch(transfer swarm.Transfer) {
-	for index := range flowcontrol.MaxStripeCount {
-		if d := e.downloaders[stripeKey{transfer.Peer, index}]; d != nil {
-			d.cancelFetch(transfer)
+	for _, d := range e.listDownloaders(transfer.Peer) {
+		if index := slices.IndexFunc(d.sent, func(fetch *fetch) bool { return fetch.Transfer == transfer && !fetch.isFinished }); index >= 0 {
+			fetch := d.sent[index]
+			d.link.SendMessage(header{kind: kindCancel, key: fetch.request.key}.encodeMessage(fetch.requestID))
+			e.finishFetch(fetch, swarm.OutcomeCancelled, 0)
 		}
-	}
-}
-
-func (d *downloader) cancelFetch(transfer swarm.Transfer) {
-	e := d.exchange
-	isMatch := func(fetch *fetch) bool { return fetch.Transfer == transfer && !fetch.isFinished }
-	if index := slices.IndexFunc(d.sent, isMatch); index >= 0 {
-		d.sendHeader(header{kind: kindCancel, key: d.sent[index].request.key})
-		e.finishFetch(d.sent[index], swarm.OutcomeCancelled, 0)
-	} else if index := slices.IndexFunc(d.waiting, isMatch); index >= 0 {
-		fetch := d.waiting[index]
-		d.waiting = slices.Delete(d.waiting, index, index+1)
-		d.budgetBytes -= fetch.budgetBytes
-		e.finishFetch(fetch, swarm.OutcomeCancelled, 0)
 	}
 }
 
@@ -164,97 +210,50 @@ func (e *Exchange) finishFetch(fetch *fetch, outcome swarm.Outcome, wireBytes in
 	}
 }
 
-func (d *downloader) sendHeader(h header) {
-	d.outbox.queued = h.appendTo(d.outbox.queued)
-	d.outbox.wakeups.Notify()
-}
-
-// fillPipeline sends waiting requests up to the limit of the pipeline.
-func (d *downloader) fillPipeline() {
-	for len(d.waiting) > 0 && len(d.sent) < maxPipelinedRequests {
-		fetch := d.waiting[0]
-		d.waiting = slices.Delete(d.waiting, 0, 1)
-		d.sent = append(d.sent, fetch)
-		d.exchange.selectRequestEncodings(time.Now(), fetch)
-		d.sendHeader(fetch.request)
-	}
-}
-
-// removeAnswered removes the oldest sent request. It reports false if the
-// connection has been closed, which finished that fetch.
-func (d *downloader) removeAnswered() bool {
-	if len(d.sent) == 0 {
+// removeAnswered removes the request of fetch. It reports false if the
+// link has been closed, which finished that fetch.
+func (d *downloader) removeAnswered(fetch *fetch) bool {
+	index := slices.Index(d.sent, fetch)
+	if index < 0 {
 		return false
 	}
-	d.budgetBytes -= d.sent[0].budgetBytes
-	d.sent[0].queueDelay = d.path.prober.GetDelay().Queue
-	if d.sent = slices.Delete(d.sent, 0, 1); len(d.sent) <= maxPipelinedRequests-requestBatchSize {
-		d.fillPipeline()
-	}
+	d.sent, fetch.queueDelay = slices.Delete(d.sent, index, index+1), d.link.GetQueueDelay()
+	d.addBudget(-fetch.budgetBytes)
 	return true
 }
 
 // closeIfStalledOrIdle is the downloader's part of a maintenance run.
 func (d *downloader) closeIfStalledOrIdle(now time.Time) {
-	if d.hasProgressed.Swap(false) || d.isBlocked.Load() {
-		d.lastActiveTime = now
+	receivedBytes := d.link.GetReceivedBytes()
+	if d.hasProgressed.Swap(false) || d.blockedCount.Load() > 0 || receivedBytes > d.checkedBytes {
+		d.lastActiveTime, d.checkedBytes = now, receivedBytes
 	}
 	limits, silence := d.exchange.limits, now.Sub(d.lastActiveTime)
-	isOnlyCancelled := len(d.sent) > 0 && len(d.waiting) == 0 &&
-		!slices.ContainsFunc(d.sent, func(fetch *fetch) bool { return !fetch.isFinished })
+	isOnlyCancelled := len(d.sent) > 0 && !slices.ContainsFunc(d.sent, func(fetch *fetch) bool { return !fetch.isFinished })
 	switch {
 	case len(d.sent) == 0 && silence >= limits.idleTimeout:
-		d.closeConnection(errIdle)
+		d.closeLink(errIdle)
 	case len(d.sent) > 0 && silence >= limits.stallTimeout:
-		d.closeConnection(errStalled)
+		d.closeLink(errStalled)
 	case isOnlyCancelled && d.wasOnlyCancelled:
 		// A slow peer would keep using the link for pieces that are discarded.
-		d.closeConnection(errOnlyCancelled)
+		d.closeLink(errOnlyCancelled)
 	}
 	d.wasOnlyCancelled = isOnlyCancelled
 }
 
-// closeConnection fails every unanswered fetch. The next fetch dials again.
-func (d *downloader) closeConnection(cause error) {
+// closeLink fails every unanswered fetch. The next fetch dials again.
+func (d *downloader) closeLink(cause error) {
 	e := d.exchange
-	if e.downloaders[d.stripeKey] != d {
+	if e.downloaders[d.linkKey] != d {
 		return
 	}
-	e.removeDownloader(d)
-	e.config.Logger.Debug("download connection closed", "peer", d.peer, "error", cause)
-	unanswered := slices.Concat(d.sent, d.waiting)
-	d.sent, d.waiting = nil, nil
+	delete(e.downloaders, d.linkKey)
+	d.cancel(cause)
+	e.config.Logger.Debug("download link closed", "peer", d.peer, "error", cause)
+	unanswered := d.sent
+	d.sent = nil
 	for _, fetch := range unanswered {
 		e.finishFetch(fetch, swarm.OutcomeUnreachable, 0)
 	}
-}
-
-// runConnection dials the peer and receives its responses until the connection fails.
-func (d *downloader) runConnection(ctx context.Context) {
-	e := d.exchange
-	failConnection := func(cause error) {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		d.closeConnection(cause)
-	}
-	conn, err := e.dialPeer(ctx, d.peer, dataProtocol)
-	if err != nil {
-		failConnection(err)
-		return
-	}
-	d.hasProgressed.Store(true)
-	conn.detachedReader = conn.OpenDetachedReader()
-	state := conn.GetTCPState()
-	d.updater = windowUpdater{conn: conn, segmentBytes: state.SegmentBytes}
-	e.mutex.Lock()
-	e.hostRoundTrip = cmp.Or(min(e.hostRoundTrip, state.MinRoundTrip), e.hostRoundTrip, state.MinRoundTrip)
-	hello := e.buildHello(d.peer)
-	hello.Stripe, hello.AcceptsDetachedPayloads, hello.AcceptsFastEncodings = uint32(d.index), true, true
-	err = d.outbox.prependMessage(hello)
-	e.mutex.Unlock()
-	e.goroutines.Go(func() { failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })
-	for err == nil {
-		err = d.receiveResponse(ctx, conn)
-	}
-	failConnection(fmt.Errorf("receive response: %w", err))
 }

@@ -19,8 +19,8 @@ const (
 
 func TestEveryPipelinedFetchIsStored(t *testing.T) {
 	for _, test := range []struct{ count, sizeBytes int }{
-		{5 * maxPipelinedRequests, 1},
-		{5 * maxPipelinedRequests, smallPieceBytes},
+		{maxPipelinedRequests, 1},
+		{320, smallPieceBytes},
 		{20, largePieceBytes},
 		{2, hugePieceBytes + 1},
 	} {
@@ -70,16 +70,18 @@ func TestResponseDecidesOutcome(t *testing.T) {
 		payload      []byte
 		expected     swarm.Outcome
 	}{
-		"busy":                 {kind: kindBusy, expected: swarm.OutcomeBusy},
-		"missing":              {kind: kindMissing, expected: swarm.OutcomeMissing},
-		"cancelled by peer":    {kind: kindCancelled, expected: swarm.OutcomeMissing},
-		"wrong bytes":          {kind: kindRawPiece, payloadBytes: smallPieceBytes, payload: garbage, expected: swarm.OutcomeCorrupt},
-		"wrong encoding":       {isCrossRack: true, kind: kindEncodedPiece, payloadBytes: 99, payload: garbage[:99], expected: swarm.OutcomeCorrupt},
-		"encoding not smaller": {kind: kindEncodedPiece, payloadBytes: smallPieceBytes, expected: swarm.OutcomeUnreachable},
-		"wrong piece":          {kind: kindRawPiece, piece: 1, payloadBytes: smallPieceBytes, expected: swarm.OutcomeUnreachable},
-		"oversized":            {kind: kindRawPiece, payloadBytes: 1 << 30, expected: swarm.OutcomeUnreachable},
-		"unknown kind":         {kind: 99, expected: swarm.OutcomeUnreachable},
-		"refusal with length":  {kind: kindBusy, payloadBytes: 1, expected: swarm.OutcomeUnreachable},
+		"busy":                    {kind: kindBusy, expected: swarm.OutcomeBusy},
+		"missing":                 {kind: kindMissing, expected: swarm.OutcomeMissing},
+		"cancelled by peer":       {kind: kindCancelled, expected: swarm.OutcomeMissing},
+		"wrong bytes":             {kind: kindRawPiece, payloadBytes: smallPieceBytes, payload: garbage, expected: swarm.OutcomeCorrupt},
+		"wrong encoding":          {isCrossRack: true, kind: kindEncodedPiece, payloadBytes: 99, payload: garbage[:99], expected: swarm.OutcomeCorrupt},
+		"encoding not smaller":    {kind: kindEncodedPiece, payloadBytes: smallPieceBytes, payload: garbage, expected: swarm.OutcomeUnreachable},
+		"wrong piece":             {kind: kindRawPiece, piece: 1, payloadBytes: smallPieceBytes, payload: garbage, expected: swarm.OutcomeUnreachable},
+		"oversized":               {kind: kindRawPiece, payloadBytes: smallPieceBytes + 1, payload: append(garbage, 0), expected: swarm.OutcomeUnreachable},
+		"shorter than announced":  {kind: kindRawPiece, payloadBytes: smallPieceBytes, payload: garbage[:99], expected: swarm.OutcomeUnreachable},
+		"piece without a payload": {kind: kindRawPiece, payloadBytes: smallPieceBytes, expected: swarm.OutcomeUnreachable},
+		"unknown kind":            {kind: 99, expected: swarm.OutcomeUnreachable},
+		"refusal with length":     {kind: kindBusy, payloadBytes: 1, expected: swarm.OutcomeUnreachable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet := newTestFleet(t)
@@ -100,7 +102,8 @@ func TestPeerThatStopsMidPieceTimesOut(t *testing.T) {
 	fleet.limits.stallTimeout, fleet.limits.maintenanceInterval = time.Second, 20*time.Millisecond
 	node, content, conn := startMockDownload(fleet, false)
 	node.injectActions(buildFetch("mock", 1, false))
-	conn.sendFrame(kindRawPiece, 0, smallPieceBytes, content.pieces[0][:1000])
+	encodedHeader, ciphertext := buildDetachedFrame(content.pieces[0])
+	conn.sendPayload(0, encodedHeader, ciphertext, 1000)
 	node.waitUntilReceived(1000)
 	for range 2 {
 		require.Equal(t, swarm.OutcomeUnreachable, receiveValue(t, node.fetches).Outcome)
@@ -143,6 +146,9 @@ func TestPieceThatCrossesItsCancellationIsStoredOnce(t *testing.T) {
 	fetch := buildFetch("mock", 0, false)
 	cancellation := swarm.CancelFetch{Transfer: fetch.Transfer}
 	node.injectActions(cancellation, fetch, cancellation, buildFetch("mock", 1, false))
+	for conn.receiveFrame().key.index != 1 {
+		continue
+	}
 	for index := range 2 {
 		conn.sendFrame(kindRawPiece, index, smallPieceBytes, content.pieces[index])
 	}

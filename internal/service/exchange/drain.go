@@ -25,7 +25,7 @@ func (e *Exchange) isFetching(id swarm.ContentID) bool {
 	defer e.mutex.Unlock()
 	isUnfinished := func(fetch *fetch) bool { return fetch.Content == id && !fetch.isFinished }
 	for _, d := range e.downloaders {
-		if slices.ContainsFunc(d.sent, isUnfinished) || slices.ContainsFunc(d.waiting, isUnfinished) {
+		if slices.ContainsFunc(d.sent, isUnfinished) {
 			return true
 		}
 	}

@@ -252,7 +252,7 @@ func TestWrongDeltaAgainstIntactBaseBlamesPeer(t *testing.T) {
 
 func TestUnrequestedEncodingClosesConnection(t *testing.T) {
 	node, _, conn := startMockDownload(newTestFleet(t), false)
-	_, err := conn.Write(header{kindEncodedPiece, pieceKey{testContent, 0}, 99, firstDeltaEncoding}.appendTo(nil))
-	require.NoError(t, err)
+	encodedHeader, ciphertext := encryptPiece(header{kindEncodedPiece, pieceKey{testContent, 0}, 99, firstDeltaEncoding}, make([]byte, 99))
+	conn.sendPayload(0, encodedHeader, ciphertext, len(ciphertext))
 	require.Equal(t, swarm.OutcomeUnreachable, receiveValue(t, node.fetches).Outcome)
 }

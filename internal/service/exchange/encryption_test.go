@@ -2,36 +2,24 @@ package exchange
 
 import (
 	"bytes"
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/swarm"
-	"rackswarm/internal/service/exchange/exchangepb"
 	"rackswarm/internal/service/transport"
 )
 
-// buildDetachedFrame returns the arguments of WriteDetached for piece 0.
+// buildDetachedFrame returns the header and the ciphertext of piece 0.
 func buildDetachedFrame(piece []byte) (message, ciphertext []byte) {
-	key, ciphertext := transport.EncryptPayload(bytes.Clone(piece))
-	response := header{kind: kindRawPiece + kindDetachedFlag, key: pieceKey{testContent, 0}, payloadBytes: len(piece)}
-	return append(response.appendTo(nil), key[:]...), ciphertext
+	return encryptPiece(header{kind: kindRawPiece, key: pieceKey{testContent, 0}, payloadBytes: len(piece)}, piece)
 }
 
 // fetchDetachedFrame requests piece 0 from node, and returns what arrives inside and outside TLS.
 func (f *testFleet) fetchDetachedFrame(node *testNode) (message, ciphertext []byte) {
-	conn := f.dialWithHello(node, dataProtocol, &exchangepb.Hello{
-		Version: protocolVersion, Sender: "downstream", Recipient: node.config.Self.Name, AcceptsDetachedPayloads: true,
-	})
-	detachedReader := conn.OpenDetachedReader()
+	conn := f.dialNode("downstream", node, dataProtocol)
 	conn.sendFrame(kindRequestInRack, 0, 0, nil)
-	message, ciphertext = make([]byte, headerBytes+transport.PayloadKeySize), make([]byte, smallPieceBytes+transport.PayloadOverhead)
-	_, err := io.ReadFull(conn.reader, message)
-	require.NoError(f.tb, err)
-	_, err = io.ReadFull(detachedReader, ciphertext)
-	require.NoError(f.tb, err)
-	return message, ciphertext
+	return conn.receivePayload()
 }
 
 func TestStoredPieceIsEncryptedUnderANewKey(t *testing.T) {
@@ -50,22 +38,12 @@ func TestStoredPieceIsEncryptedUnderANewKey(t *testing.T) {
 	require.Len(t, keys, 2)
 }
 
-func TestDetachedPieceIsForwardedToPeersOfBothVersions(t *testing.T) {
+func TestCiphertextIsForwardedUnchanged(t *testing.T) {
 	fleet := newTestFleet(t)
 	node, content, upstream := startMockDownload(fleet, false)
 	expectedMessage, expectedCiphertext := buildDetachedFrame(content.pieces[0])
-	require.NoError(t, upstream.WriteDetached(expectedMessage, expectedCiphertext))
+	upstream.sendPayload(0, expectedMessage, expectedCiphertext, len(expectedCiphertext))
 	require.Equal(t, swarm.OutcomeStored, receiveValue(t, node.fetches).Outcome)
-
-	earlierPeer := fleet.dialNode("earlier", node, dataProtocol)
-	earlierPeer.sendFrame(kindRequestInRack, 0, 0, nil)
-	response, err := readHeader(earlierPeer.reader)
-	require.NoError(t, err)
-	require.Equal(t, kindRawPiece, response.kind)
-	payload := make([]byte, response.payloadBytes)
-	_, err = io.ReadFull(earlierPeer.reader, payload)
-	require.NoError(t, err)
-	require.Equal(t, content.pieces[0], payload)
 
 	message, ciphertext := fleet.fetchDetachedFrame(node)
 	require.Equal(t, expectedMessage, message)
@@ -82,7 +60,7 @@ func TestOnlyAnAuthenticCiphertextBlamesThePeer(t *testing.T) {
 				message, ciphertext = buildDetachedFrame(content.pieces[0])
 				ciphertext[7] ^= 1
 			}
-			require.NoError(t, conn.WriteDetached(message, ciphertext))
+			conn.sendPayload(0, message, ciphertext, len(ciphertext))
 			require.Equal(t, expected, receiveValue(t, node.fetches).Outcome)
 			require.Zero(t, content.writeCount.Load())
 		})

@@ -2,10 +2,8 @@
 // input into the node's events and performs the node's actions.
 //
 // Two nodes talk over a control connection, which carries swarm messages in
-// both directions, and over data connections for each direction, which carry
-// pieces. A node that imports across an uplink also measures the queueing delay
-// over a probe connection, and applies the receive windows and connection counts
-// of package flowcontrol. docs/formats/peer-protocol.md specifies all three.
+// both directions, and over a piecelink.Link for each direction, which carries
+// requests and pieces. docs/formats/peer-protocol.md specifies both.
 //
 // # Invariants
 //
@@ -28,7 +26,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +35,7 @@ import (
 	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/piecelink"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
@@ -85,7 +83,7 @@ type Exchange struct {
 	encodeMemory     *semaphore.Weighted
 	loadSlots        chan struct{}
 	jobs             chan func() // to idle workers
-	probeServerCount atomic.Int64
+	acceptor         piecelink.Acceptor
 	nodeTimer        *time.Timer
 	maintenanceTimer *time.Timer
 
@@ -99,12 +97,10 @@ type Exchange struct {
 	deltaBases             map[swarm.ContentID]*deltaBase
 	sessions               map[string]*controlSession
 	redialTimes            map[string]time.Time
-	downloaders            map[stripeKey]*downloader
-	paths                  map[string]*peerPath // by peer
+	downloaders            map[linkKey]*downloader
 	sites                  map[string]*flowcontrol.Site
-	hostRoundTrip          time.Duration // the lowest to any peer; zero if unknown
-	peakImportRate         float64       // see importRateDecay
-	uploaders              map[stripeKey]*uploader
+	peakImportRate         float64 // see importRateDecay
+	uploaders              map[linkKey]*uploader
 	inRackUploads          uploadQuota
 	crossRackUploads       uploadQuota
 	cache                  pieceCache
@@ -143,10 +139,9 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		deltaBases:       map[swarm.ContentID]*deltaBase{},
 		sessions:         map[string]*controlSession{},
 		redialTimes:      map[string]time.Time{},
-		downloaders:      map[stripeKey]*downloader{},
-		paths:            map[string]*peerPath{},
+		downloaders:      map[linkKey]*downloader{},
 		sites:            map[string]*flowcontrol.Site{},
-		uploaders:        map[stripeKey]*uploader{},
+		uploaders:        map[linkKey]*uploader{},
 		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
 		crossRackUploads: uploadQuota{maxBytes: cacheScale * maxCrossRackUploadBytes},
 		cache:            newPieceCache(cacheScale),
@@ -163,10 +158,9 @@ func newStoppedTimer() *time.Timer {
 
 // Register makes server accept the control and data connections of peers.
 func (e *Exchange) Register(server *transport.Server) {
-	server.HandleStream(controlProtocol, e.buildHandler(e.serveControl))
-	server.HandleStream(probeProtocol, e.buildHandler(e.serveProbes))
-	server.HandleStream(dataProtocol, e.buildHandler(e.serveData))
-	server.AllowDownloaderStreams(controlProtocol, probeProtocol, dataProtocol)
+	server.HandleStream(controlProtocol, e.buildHandler(e.acceptControl))
+	server.HandleStream(dataProtocol, e.buildHandler(e.acceptData))
+	server.AllowDownloaderStreams(controlProtocol, dataProtocol)
 }
 
 // Run fires the timers until ctx ends. It then closes every connection and
@@ -276,10 +270,11 @@ func (e *Exchange) fireNodeTimer() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for key, downloader := range e.downloaders {
-		if byteCount := downloader.unreportedBytes.Swap(0); byteCount > 0 {
+		if byteCount := downloader.link.GetReceivedBytes() - downloader.reportedBytes; byteCount > 0 {
+			downloader.reportedBytes += byteCount
 			e.dispatchEvent(swarm.BytesReceived{Peer: key.peer, ByteCount: int(byteCount)})
 		}
-		if downloader.isBlocked.Load() {
+		if downloader.blockedCount.Load() > 0 {
 			e.dispatchEvent(swarm.ReceiveBlocked{Peer: key.peer})
 		}
 	}

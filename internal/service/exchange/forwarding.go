@@ -25,7 +25,6 @@ type forwardingBacklog struct {
 	imports        []unforwardedImport // oldest first
 	sizeBytes      int
 	forwardingRate rateMeter
-	fullAt         time.Time // when an import last waited
 	wakeups        wakeup.Signal
 }
 
@@ -61,14 +60,11 @@ func (b *forwardingBacklog) isFull(now time.Time) bool {
 	return b.sizeBytes > maxUnforwardedBytes && b.forwardingRate.getRate(now) > minForwardingRate
 }
 
-// waitForForwarding returns once this node may read another import, or ctx ends. The caller does not hold e.mutex.
+// waitForForwarding returns once this node may store another import, or ctx ends. The caller does not hold e.mutex.
 func (e *Exchange) waitForForwarding(ctx context.Context) {
 	for ctx.Err() == nil {
 		e.mutex.Lock()
 		isFull := e.unforwarded.isFull(time.Now())
-		if isFull {
-			e.unforwarded.fullAt = time.Now()
-		}
 		e.mutex.Unlock()
 		if !isFull {
 			e.unforwarded.wakeups.Notify() // Another connection may be waiting.

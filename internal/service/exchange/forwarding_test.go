@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/swarm"
@@ -72,43 +71,4 @@ func TestCacheKeepsImportsAndRequestedPiecesLonger(t *testing.T) {
 		require.Nil(t, cache.findPiece(buildKey(importIndex)))
 		require.Equal(t, maxCachedBytes, cache.sizeBytes)
 	})
-}
-
-func TestUnsentLimitFollowsTheRate(t *testing.T) {
-	var limiter unsentLimiter
-	now := time.Unix(1, 0)
-	for frameInterval, expected := range map[time.Duration]int{
-		40 * time.Millisecond: minUnsentSocketBytes, 6 * time.Millisecond: 512 << 10, 100 * time.Microsecond: maxUnsentSocketBytes,
-	} {
-		for range time.Second / frameInterval {
-			now = now.Add(frameInterval)
-			limiter.addFrame(now, largePieceBytes)
-		}
-		require.Equal(t, expected, limiter.limitBytes, "one frame per %s", frameInterval)
-	}
-}
-
-func TestDocumentBypassesQueuedPieces(t *testing.T) {
-	const pieceCount, documentID = 32, testContent + 1
-	fleet, pieces, diskResumed := newTestFleet(t), generatePieces(pieceCount, smallPieceBytes, 0xff), make(chan struct{})
-	source, sink := fleet.startNode("source"), fleet.startNode("sink")
-	defer close(diskResumed)
-	source.shareContent(pieces, true).beforeRead = func(int) error {
-		<-diskResumed
-		return nil
-	}
-	sink.shareContent(pieces, false)
-	document := generatePieces(1, 100, 0xff)
-	source.AddContent(documentID, &memoryContent{pieces: document}, bitset.New(1).SetAll(), false)
-	sink.AddContent(documentID, &memoryContent{pieces: document}, bitset.New(1), true)
-
-	for piece := range pieceCount {
-		sink.injectActions(buildLeasedFetch("source", piece))
-	}
-	documentFetch := buildLeasedFetch("source", 0)
-	documentFetch.Content = documentID
-	sink.injectActions(documentFetch)
-	finished := receiveValue(t, sink.fetches)
-	require.Equal(t, documentFetch.Transfer, finished.Transfer)
-	require.Equal(t, swarm.OutcomeStored, finished.Outcome)
 }

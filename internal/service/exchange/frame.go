@@ -1,15 +1,18 @@
 package exchange
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 
 	"rackswarm/internal/core/swarm"
 )
 
-// headerBytes is the size of a frame header on a data connection.
-const headerBytes = 24
+const (
+	// headerBytes is the size of a frame header.
+	headerBytes = 24
+	// requestIDBytes precede the header in a message.
+	requestIDBytes = 8
+)
 
 // frameKind is the first field of a frame header.
 type frameKind uint32
@@ -21,7 +24,7 @@ const (
 	kindCancel
 )
 
-// The frames that an uploader sends, one per request and in request order.
+// The frames that an uploader sends, one per request and in any order.
 const (
 	kindRawPiece frameKind = iota + 16
 	kindEncodedPiece
@@ -56,13 +59,9 @@ func (h header) appendTo(destination []byte) []byte {
 	return binary.BigEndian.AppendUint32(destination, uint32(h.encoding))
 }
 
-// readHeader reads a header. The caller validates its fields.
-func readHeader(reader *bufio.Reader) (header, error) {
-	encoded, err := reader.Peek(headerBytes)
-	if err != nil {
-		return header{}, fmt.Errorf("read frame header: %w", err)
-	}
-	decoded := header{
+// decodeHeader decodes the first headerBytes of encoded. The caller validates the fields.
+func decodeHeader(encoded []byte) header {
+	return header{
 		kind: frameKind(binary.BigEndian.Uint32(encoded)),
 		key: pieceKey{
 			content: swarm.ContentID(binary.BigEndian.Uint64(encoded[4:])),
@@ -71,8 +70,18 @@ func readHeader(reader *bufio.Reader) (header, error) {
 		payloadBytes: int(binary.BigEndian.Uint32(encoded[16:])),
 		encoding:     encoding(binary.BigEndian.Uint32(encoded[20:])),
 	}
-	_, err = reader.Discard(headerBytes)
-	return decoded, err
+}
+
+// encodeMessage returns the link message for a request, its cancellation or its refusal.
+func (h header) encodeMessage(requestID uint64) []byte {
+	return h.appendTo(binary.BigEndian.AppendUint64(make([]byte, 0, requestIDBytes+headerBytes), requestID))
+}
+
+func decodeMessage(message []byte) (requestID uint64, _ header, _ error) {
+	if len(message) != requestIDBytes+headerBytes {
+		return 0, header{}, fmt.Errorf("message has %d bytes, expected %d", len(message), requestIDBytes+headerBytes)
+	}
+	return binary.BigEndian.Uint64(message), decodeHeader(message[requestIDBytes:]), nil
 }
 
 // getFallbackEncoding returns the second delta that a request accepts, or encodingRaw.

@@ -1,8 +1,6 @@
 package exchange
 
 import (
-	"bufio"
-	"bytes"
 	"slices"
 	"testing"
 
@@ -11,6 +9,7 @@ import (
 
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/service/piecelink"
 )
 
 // newOfflineNode returns a node without sockets that shares two pieces, holding the first.
@@ -26,22 +25,24 @@ func newOfflineNode(t *testing.T, pieces [][]byte) (*testNode, *memoryContent) {
 
 func FuzzReceiveResponses(f *testing.F) {
 	pieces := generatePieces(2, 64, 0x01)
-	f.Add(slices.Concat(header{kindRawPiece, pieceKey{testContent, 0}, 64, encodingPlain}.appendTo(nil), pieces[0],
-		header{kindBusy, pieceKey{testContent, 1}, 0, encodingPlain}.appendTo(nil)))
-	f.Add(append(header{kindEncodedPiece, pieceKey{testContent, 0}, 3, encodingPlain}.appendTo(nil), 1, 2, 3))
-	f.Add(slices.Concat(buildDetachedFrame(pieces[0])))
-	f.Fuzz(func(t *testing.T, stream []byte) {
+	refusal := header{kindBusy, pieceKey{testContent, 1}, 0, encodingPlain}.encodeMessage(1)
+	encodedHeader, ciphertext := buildDetachedFrame(pieces[0])
+	f.Add(uint64(0), encodedHeader, ciphertext, refusal)
+	encodedHeader, ciphertext = encryptPiece(header{kindEncodedPiece, pieceKey{testContent, 0}, 3, encodingPlain}, []byte{1, 2, 3})
+	f.Add(uint64(0), encodedHeader, ciphertext, []byte{})
+	f.Fuzz(func(t *testing.T, requestID uint64, encodedHeader, ciphertext, refusal []byte) {
 		node, content := newOfflineNode(t, pieces)
-		d := &downloader{exchange: node.Exchange, path: new(peerPath), stripeKey: stripeKey{peer: "mock"}, cancel: func() {}, outbox: newOutbox()}
-		node.downloaders[d.stripeKey] = d
-		node.injectActions(buildFetch(d.peer, 0, true), buildFetch(d.peer, 1, false))
+		d := &downloader{exchange: node.Exchange, linkKey: linkKey{"mock", true}, cancel: func(error) {}, link: piecelink.NewDialed(piecelink.Options{}, nil, nil)}
+		node.downloaders[d.linkKey] = d
+		node.injectActions(buildFetch(d.peer, 0, true), buildFetch(d.peer, 1, true))
 
-		reader := bufio.NewReader(bytes.NewReader(stream))
-		var err error
-		for err == nil {
-			err = d.receiveResponse(t.Context(), &connection{reader: reader, detachedReader: reader})
+		incoming, err := d.openPiece(requestID, len(ciphertext))
+		_ = d.handleRefusal(refusal)
+		if err == nil {
+			copy(incoming.Buffer, ciphertext)
+			err = incoming.Finish(t.Context(), encodedHeader)
 		}
-		d.closeConnection(err)
+		d.closeLink(err)
 
 		require.Len(t, node.fetches, 2)
 		storedCount := 0
@@ -59,13 +60,17 @@ func FuzzReceiveResponses(f *testing.F) {
 func FuzzReadRequests(f *testing.F) {
 	pieces := generatePieces(2, 64, 0x01)
 	f.Add(slices.Concat(
-		header{kindRequestCrossRack, pieceKey{testContent, 0}, 0, encodingPlain}.appendTo(nil),
-		header{kindRequestInRack, pieceKey{testContent, 1}, 0, encodingPlain}.appendTo(nil),
-		header{kindCancel, pieceKey{testContent, 0}, 0, encodingPlain}.appendTo(nil)))
+		header{kindRequestCrossRack, pieceKey{testContent, 0}, 0, encodingPlain}.encodeMessage(0),
+		header{kindRequestInRack, pieceKey{testContent, 1}, 0, encodingPlain}.encodeMessage(1),
+		header{kindCancel, pieceKey{testContent, 0}, 0, encodingPlain}.encodeMessage(0)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		node, _ := newOfflineNode(t, pieces)
-		u := node.newUploader("mock", &connection{reader: bufio.NewReader(bytes.NewReader(stream))}, nil)
-		require.Error(t, u.readRequests())
+		u := node.newUploader("mock", piecelink.NewDialed(piecelink.Options{}, nil, nil), nil)
+		for message := range slices.Chunk(stream, requestIDBytes+headerBytes) {
+			if u.handleRequest(message) != nil {
+				break
+			}
+		}
 		require.LessOrEqual(t, len(u.queue), maxPipelinedRequests)
 		for _, upload := range u.queue {
 			require.True(t, upload.piece == nil || upload.piece.pieceKey == pieceKey{testContent, 0})

@@ -13,22 +13,25 @@ const (
 	// maxControlQueueBytes bounds the unsent messages to one peer. A peer that
 	// falls further behind is disconnected.
 	maxControlQueueBytes = 2 * maxControlMessageBytes
+	// maxUnsentControlBytes is the TCP_NOTSENT_LOWAT of a control connection.
+	maxUnsentControlBytes = 128 << 10
 )
 
 // Limits on pieces in memory. A byte limit admits a piece while any of it is
 // free, so a piece larger than the limit still moves.
 const (
-	// maxPipelinedRequests bounds the unanswered requests of one data connection.
-	maxPipelinedRequests = 64
-	// requestBatchSize is how many requests that wait for a full pipeline share one write.
-	requestBatchSize = 8
+	// maxPipelinedRequests bounds the unanswered requests of one link. It exceeds what a node is leased.
+	maxPipelinedRequests = 4096
+	// A request overtakes those for a content that is urgentSizeRatio times as large. Leases would
+	// otherwise run out before the hashes or the manifest that the next ones need had arrived.
+	urgentSizeRatio = 100
 
 	// In-rack and cross-rack uploads have separate quotas, so neither starves the other.
 	maxUploadSlots          = 512
 	maxInRackUploadBytes    = 32 << 20
 	maxCrossRackUploadBytes = 64 << 20
 
-	// maxDownloadBytes bounds the pieces that are being received or written.
+	// maxDownloadBytes bounds the pieces that are being written.
 	// It is a strict limit, which the largest manifest fits.
 	maxDownloadBytes = manifest.MaxEncodedSize
 
@@ -40,7 +43,7 @@ const (
 	maxDecodedBytes = 16 << 20
 
 	// The number of cores, within these bounds, limits the pieces that are being read and encoded for uploads, and how
-	// many queued pieces of a connection are read before their turn.
+	// many queued pieces of a link are read before their turn.
 	// An origin encodes every piece, and runs no service that needs its cores.
 	minConcurrentLoads       = 4
 	maxConcurrentLoads       = 8
@@ -59,12 +62,6 @@ const (
 	// hashes, codes, reads or writes. The socket buffers keep the wire busy for
 	// that long; a larger piece gets a goroutine.
 	maxInlineBytes = 128 << 10
-
-	// The TCP_NOTSENT_LOWAT of a data connection is what it sends in maxUnsentDuration, within these bounds. Later
-	// pieces wait in user space, where a cancellation still removes them.
-	minUnsentSocketBytes = 128 << 10
-	maxUnsentSocketBytes = 2 << 20
-	maxUnsentDuration    = 4 * time.Millisecond
 )
 
 // The slowest receivers that keep their upload slots, in bytes per second. An
@@ -76,20 +73,18 @@ const (
 
 // connectionLimits bound the number and the durations of connections. Tests lower them.
 type connectionLimits struct {
-	maxControlSessions   int
-	maxUploadConnections int
+	maxControlSessions int
+	maxUploadLinks     int
 
 	// stallTimeout bounds a dial, a hello, unacknowledged TCP data and the
 	// silence of a peer that has an unanswered request.
 	stallTimeout time.Duration
 	// redialDelay is the least time from a lost control connection to the next dial.
 	redialDelay time.Duration
-	// probeRedialDelay is the same for a probe connection.
-	probeRedialDelay time.Duration
-	// idleTimeout is how long a data connection without requests stays open.
+	// idleTimeout is how long a link without requests stays open.
 	idleTimeout time.Duration
 	// maintenanceInterval is the period of the stall and idle checks. They run
-	// only while a data connection is open or a piece is cached.
+	// only while a link is open or a piece is cached.
 	maintenanceInterval time.Duration
 	// baseSuspension is how long a node does without a delta base that is slow to read.
 	baseSuspension time.Duration
@@ -98,12 +93,11 @@ type connectionLimits struct {
 // A stall timeout of 4 s fits the three round trips of a connection setup at
 // 1.1 s each, and ends TCP's exponential backoff before a gap exceeds 2 s.
 var defaultLimits = connectionLimits{
-	maxControlSessions:   4096,
-	maxUploadConnections: 2048,
-	stallTimeout:         4 * time.Second,
-	redialDelay:          200 * time.Millisecond,
-	probeRedialDelay:     time.Second,
-	idleTimeout:          time.Minute,
-	maintenanceInterval:  time.Second,
-	baseSuspension:       10 * time.Second,
+	maxControlSessions:  4096,
+	maxUploadLinks:      2048,
+	stallTimeout:        4 * time.Second,
+	redialDelay:         200 * time.Millisecond,
+	idleTimeout:         time.Minute,
+	maintenanceInterval: time.Second,
+	baseSuspension:      10 * time.Second,
 }

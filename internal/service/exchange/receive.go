@@ -3,10 +3,12 @@ package exchange
 import (
 	"context"
 	"fmt"
-	"io"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/service/piecelink"
+	"rackswarm/internal/service/transport"
 )
 
 var refusalOutcomes = map[frameKind]swarm.Outcome{
@@ -17,97 +19,120 @@ var refusalOutcomes = map[frameKind]swarm.Outcome{
 	kindCancelled: swarm.OutcomeMissing,
 }
 
-// receiveResponse reads the answer to the oldest sent request.
-func (d *downloader) receiveResponse(ctx context.Context, conn *connection) error {
-	response, err := readHeader(conn.reader)
+// findUnanswered returns the fetch of requestID, of which no answer has arrived. The caller holds Exchange.mutex.
+func (d *downloader) findUnanswered(requestID uint64) (*fetch, error) {
+	index := slices.IndexFunc(d.sent, func(fetch *fetch) bool { return fetch.requestID == requestID })
+	if index < 0 || d.sent[index].isArriving {
+		return nil, errUnrequestedData
+	}
+	return d.sent[index], nil
+}
+
+func (d *downloader) checkResponse(fetch *fetch, response header, payloadBytes int) error {
+	err := response.validateResponse(fetch.request, fetch.sizeBytes)
+	if err == nil && response.payloadBytes != payloadBytes {
+		err = fmt.Errorf("response announces %d payload bytes, and has %d", response.payloadBytes, payloadBytes)
+	}
+	if err != nil {
+		d.exchange.config.Logger.Warn("invalid response from peer", "peer", d.peer, "error", err)
+	}
+	return err
+}
+
+// handleRefusal finishes the fetch that message refuses.
+func (d *downloader) handleRefusal(message []byte) error {
+	requestID, response, err := decodeMessage(message)
 	if err != nil {
 		return err
 	}
 	d.hasProgressed.Store(true)
-	isDetached := response.kind&kindDetachedFlag != 0 && response.payloadBytes > 0
-	if isDetached {
-		response.kind -= kindDetachedFlag
-	}
-	fetch, err := d.matchResponse(response)
-	if fetch == nil {
-		return err
-	}
-
-	e := d.exchange
-	reservedBytes := int64(min(fetch.sizeBytes, maxDownloadBytes))
-	d.isBlocked.Store(true)
-	if fetch.isImport() {
-		e.waitForForwarding(ctx)
-	}
-	err = e.downloadMemory.Acquire(ctx, reservedBytes)
-	d.isBlocked.Store(false)
-	if err != nil {
-		return fmt.Errorf("wait for download memory: %w", err)
-	}
-	frame := allocateFrame(response)
-	frame.isEncrypted = isDetached
-	err = d.readFrame(conn, frame, fetch.budgetBytes > 0)
-	if err != nil || !d.beginWrite(fetch, response) {
-		frame.release()
-		e.downloadMemory.Release(reservedBytes)
-		return err
-	}
-
-	if fetch.sizeBytes > maxInlineBytes {
-		e.startJob(func() {
-			e.storePiece(fetch, response, frame)
-			e.downloadMemory.Release(reservedBytes)
-		})
-		return nil
-	}
-	d.isBlocked.Store(true)
-	e.storePiece(fetch, response, frame)
-	d.isBlocked.Store(false)
-	e.downloadMemory.Release(reservedBytes)
-	return nil
-}
-
-// matchResponse returns the fetch whose piece follows response. It finishes the
-// fetch and returns nil if response is a refusal.
-func (d *downloader) matchResponse(response header) (*fetch, error) {
 	e := d.exchange
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if len(d.sent) == 0 {
-		return nil, errUnrequestedData
+	fetch, err := d.findUnanswered(requestID)
+	if err != nil {
+		return err
 	}
-	fetch := d.sent[0]
-	if err := response.validateResponse(fetch.request, fetch.sizeBytes); err != nil {
-		e.config.Logger.Warn("invalid response from peer", "peer", d.peer, "error", err)
-		return nil, err
+	if err := d.checkResponse(fetch, response, 0); err != nil {
+		return err
 	}
-	if response.payloadBytes > 0 {
-		return fetch, nil
-	}
-	if d.removeAnswered(); response.kind == kindCancelled && fetch.isResumed && !fetch.isFinished {
+	if d.removeAnswered(fetch); response.kind == kindCancelled && fetch.isResumed && !fetch.isFinished {
 		fetch.isResumed = false
-		d.enqueueFetch(fetch)
+		d.sendRequest(fetch)
 	} else {
 		e.finishFetch(fetch, refusalOutcomes[response.kind], 0)
 	}
-	return nil, nil //nolint:nilnil // A refusal is neither a piece nor an error.
+	return nil
 }
 
-// readPayload fills payload, and counts the bytes as they arrive.
-func (d *downloader) readPayload(reader io.Reader, payload []byte, hasBudget bool) error {
-	for len(payload) > 0 {
-		byteCount, err := reader.Read(payload)
-		payload = payload[byteCount:]
-		if err != nil && len(payload) > 0 {
-			return fmt.Errorf("read piece with %d bytes left: %w", len(payload), err)
-		}
-		d.unreportedBytes.Add(int64(byteCount))
-		d.hasProgressed.Store(true)
-		if hasBudget || d.updater.clampBytes > 0 { // An earlier clamp must keep following the path.
-			d.updateWindow(byteCount)
-		}
+// openPiece returns the destination of the ciphertext that answers requestID.
+func (d *downloader) openPiece(requestID uint64, ciphertextBytes int) (piecelink.Incoming, error) {
+	d.exchange.mutex.Lock()
+	fetch, err := d.findUnanswered(requestID)
+	if err == nil {
+		fetch.isArriving = true
+	}
+	d.exchange.mutex.Unlock()
+	if err != nil {
+		return piecelink.Incoming{}, err
+	}
+	payloadBytes := ciphertextBytes - transport.PayloadOverhead
+	if payloadBytes <= 0 || payloadBytes > fetch.sizeBytes {
+		return piecelink.Incoming{}, fmt.Errorf("response has %d payload bytes, expected 1 to %d", payloadBytes, fetch.sizeBytes)
+	}
+	frame := allocateFrame(header{payloadBytes: payloadBytes})
+	return piecelink.Incoming{
+		Buffer: frame.getCiphertext(), Abort: frame.release,
+		Finish: func(ctx context.Context, encodedHeader []byte) error {
+			d.blockedCount.Add(1)
+			defer d.blockedCount.Add(-1)
+			return d.receivePiece(ctx, fetch, encodedHeader, frame)
+		},
+	}, nil
+}
+
+// receivePiece stores the piece that has arrived for fetch, or starts to. It takes ownership of frame.
+func (d *downloader) receivePiece(ctx context.Context, fetch *fetch, encodedHeader []byte, frame *frameBuffer) error {
+	e, reservedBytes := d.exchange, int64(min(fetch.sizeBytes, maxDownloadBytes))
+	response, err := d.applyHeader(fetch, encodedHeader, frame)
+	if err == nil && fetch.isImport() {
+		e.waitForForwarding(ctx)
+	}
+	if err == nil {
+		err = e.downloadMemory.Acquire(ctx, reservedBytes)
+	}
+	if err != nil {
+		frame.release()
+		return err
+	}
+	storePiece := func() {
+		e.storePiece(fetch, response, frame)
+		e.downloadMemory.Release(reservedBytes)
+	}
+	switch {
+	case !d.beginWrite(fetch, response):
+		frame.release()
+		e.downloadMemory.Release(reservedBytes)
+	case fetch.sizeBytes > maxInlineBytes:
+		e.startJob(storePiece)
+	default:
+		storePiece()
 	}
 	return nil
+}
+
+// applyHeader copies the header and the key in encoded to frame, if they answer fetch.
+func (d *downloader) applyHeader(fetch *fetch, encoded []byte, frame *frameBuffer) (header, error) {
+	if len(encoded) != headerBytes+transport.PayloadKeySize {
+		return header{}, fmt.Errorf("header of a piece has %d bytes, expected %d", len(encoded), headerBytes+transport.PayloadKeySize)
+	}
+	response := decodeHeader(encoded)
+	if err := d.checkResponse(fetch, response, len(frame.getPayload())); err != nil {
+		return header{}, err
+	}
+	frame.setHeader(response)
+	frame.key = transport.PayloadKey(encoded[headerBytes:])
+	return response, nil
 }
 
 // beginWrite accounts for the received piece of fetch, and reports whether the
@@ -117,7 +142,7 @@ func (d *downloader) beginWrite(fetch *fetch, response header) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.countReceivedPiece(d.peer, response.key.content, ReceivedBytes{WireBytes: int64(response.payloadBytes), DecodedBytes: int64(fetch.sizeBytes)})
-	if !d.removeAnswered() || (fetch.isFinished && e.node.HasPiece(fetch.Content, fetch.Piece)) || fetch.content.isRemoved {
+	if !d.removeAnswered(fetch) || (fetch.isFinished && e.node.HasPiece(fetch.Content, fetch.Piece)) || fetch.content.isRemoved {
 		e.finishFetch(fetch, swarm.OutcomeCancelled, response.payloadBytes)
 		return false
 	}

@@ -24,7 +24,7 @@ const (
 	// The rate is a mean over importRatePeriod, so that a backlog of writes does not pass for a fast link.
 	importRatePeriod = time.Second
 
-	// A sender is the limit if its connections to a peer spend stalledTimeShare of their time waiting for a frame while
+	// A sender is the limit if its link to a peer spends stalledTimeShare of its time waiting for a frame while
 	// further requests wait for a coder, and stalledIdleRatio times as long as without any request, which a cap causes.
 	stalledTimeShare = 0.15
 	stalledIdleRatio = 2
@@ -49,7 +49,7 @@ type responseSelector struct {
 	times writerTimes // of the current interval
 }
 
-// writerTimes divides the time of a connection's writer.
+// writerTimes divides the time of a link's writer.
 type writerTimes struct{ idle, stalled, writing, total time.Duration }
 
 // selectRequestEncodings makes fetch, whose request has its kind, accept a delta against the closest
@@ -128,7 +128,7 @@ func (u *uploader) selectResponseEncoding(content *sharedContent, request header
 	switch {
 	case request.encoding == encodingRaw || e.config.IsCompressionDisabled:
 		return encodingRaw, nil
-	case request.encoding == encodingPlain || !u.conn.hello.GetAcceptsFastEncodings():
+	case request.encoding == encodingPlain:
 		return encodingPlain, nil
 	}
 	smallest, minCachedLevel, level := encodingPlain, effort.Smallest, effort.Fast
@@ -156,7 +156,7 @@ func (u *uploader) selectResponseEncoding(content *sharedContent, request header
 // ensureResponseSelector returns the selector of peer. All are forgotten once the peers are too many to be connected.
 func (c *sharedContent) ensureResponseSelector(peer string) *responseSelector {
 	if c.responses[peer] == nil {
-		if c.responses == nil || len(c.responses) >= defaultLimits.maxUploadConnections {
+		if c.responses == nil || len(c.responses) >= defaultLimits.maxUploadLinks {
 			c.responses = map[string]*responseSelector{}
 		}
 		c.responses[peer] = new(responseSelector)
@@ -173,7 +173,7 @@ func (u *uploader) hasCoderBacklog() bool {
 // measureStall returns waitTime, for which the writer has just waited for a frame, if its
 // socket has run out of data. It does not need Exchange.mutex.
 func (u *uploader) measureStall(waitTime time.Duration) time.Duration {
-	if waitTime < minStallTime || u.conn.GetTCPState().UnsentBytes > 0 {
+	if waitTime < minStallTime || u.link.HasUnsentBytes() {
 		return 0
 	}
 	return waitTime

@@ -104,16 +104,16 @@ func TestSenderSimplifiesOnlyWhileItsWriterWaitsForCoders(t *testing.T) {
 func TestWaitingForAFrameIsNoStallWhileTheSocketHasUnsentData(t *testing.T) {
 	fleet := newTestFleet(t)
 	node := fleet.startNode("node")
+	node.shareContent(generatePieces(1, hugePieceBytes, 0xff), true)
 	conn := fleet.dialNode("mock", node, dataProtocol)
-	conn.sendFrame(kindRequestInRack, 0, 0, nil)
+	conn.sendFrame(kindRequestInRack, 1, 0, nil)
 	conn.receiveFrame()
-	u := uploader{conn: &connection{Conn: conn.Conn}}
+	node.mutex.Lock()
+	u := node.uploaders[linkKey{peer: "mock"}]
+	node.mutex.Unlock()
 	require.Equal(t, time.Second, u.measureStall(time.Second))
 
-	node.mutex.Lock() // The node stops reading at its next request.
-	defer node.mutex.Unlock()
-	conn.sendFrame(kindRequestInRack, 0, 0, nil)
-	go func() { _, _ = conn.Write(make([]byte, 64<<20)) }() // It fails once the connection is closed.
+	conn.sendFrame(kindRequestInRack, 0, 0, nil) // The mock reads none of it.
 	waitUntil(t, func() bool { return u.measureStall(time.Second) == 0 })
 }
 
@@ -157,18 +157,6 @@ func TestSaturatedServerSimplifiesOnlyUploadsWithSpareCapacity(t *testing.T) {
 			content := &sharedContent{requests: requestSelector{saturatedUntil: time.Now().Add(time.Hour)}}
 			require.Equal(t, expected, recordUploads(&u, content, writerTimes{writing: writingTime, total: 100}))
 		})
-	}
-}
-
-func TestEarlierVersionGetsVersion1OfThePlainCodec(t *testing.T) {
-	fleet := newTestFleet(t)
-	source := fleet.startDeltaNode("source", true, 1)
-	fleet.startDeltaNode("no-base", false, 0).requirePlainStored("source", 0)
-	expected, _ := codec.Encode(nil, source.content.pieces[0])
-	conn, key := fleet.dialNode("earlier", source.testNode, dataProtocol), pieceKey{testContent, 0}
-	for _, requested := range []encoding{encodingPlain, (firstDeltaEncoding + 1) | encodingFastFlag} {
-		require.NoError(t, conn.WriteBuffers(header{kind: kindRequestInRack, key: key, encoding: requested}.appendTo(nil)))
-		require.Equal(t, header{kindEncodedPiece, key, len(expected), encodingPlain}, conn.receiveFrame())
 	}
 }
 

@@ -30,7 +30,7 @@ type Statistics struct {
 	CacheMisses     int64 // uploads that read the disk
 
 	ControlConnections int
-	DataConnections    int
+	DataConnections    int // of the links in both directions
 	IsScheduler        bool
 }
 
@@ -63,7 +63,12 @@ func (e *Exchange) GetStatistics() Statistics {
 	statistics := e.statistics
 	statistics.Traffic, statistics.Received = maps.Clone(statistics.Traffic), maps.Clone(statistics.Received)
 	statistics.ControlConnections = len(e.sessions)
-	statistics.DataConnections = len(e.downloaders) + len(e.uploaders)
+	for _, d := range e.downloaders {
+		statistics.DataConnections += d.link.CountConnections()
+	}
+	for _, u := range e.uploaders {
+		statistics.DataConnections += u.link.CountConnections()
+	}
 	statistics.IsScheduler = e.node.IsScheduler()
 	return statistics
 }

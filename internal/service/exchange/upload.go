@@ -7,10 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/service/exchange/exchangepb"
+	"rackswarm/internal/service/piecelink"
+	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
 
-var errUploaderReplaced = errors.New("peer opened a new data connection")
+var errUploaderReplaced = errors.New("peer opened a new link")
 
 // uploadQuota bounds the pieces that one traffic class holds in memory.
 type uploadQuota struct {
@@ -40,65 +45,78 @@ func (q *uploadQuota) releasePiece(sizeBytes int) {
 
 // upload is a request that has not been answered. It has a piece or a refusal once it is admitted.
 type upload struct {
-	request header
-	piece   *cachedPiece // referenced and charged to the quota
-	refusal frameKind
+	requestID    uint64
+	request      header
+	contentBytes int64        // zero unless this node holds the piece
+	piece        *cachedPiece // referenced and charged to the quota
+	refusal      frameKind
 	// hasBacklog is the result of hasCoderBacklog when the writer took the upload.
 	hasBacklog bool
 }
 
 func (u *upload) isAdmitted() bool { return u.piece != nil || u.refusal != 0 }
 
-// uploader answers the requests on one accepted data connection. Its reader
-// queues them, and its writer sends the answers in order. A request takes
-// memory and quota only near the head of the queue.
+// uploader answers the requests on one accepted link, in order unless one is urgent.
+// A request takes memory and quota only near the head of the queue.
 type uploader struct {
-	stripeKey
+	linkKey
 
 	exchange *Exchange
-	conn     *connection
+	link     *piecelink.Link
 	cancel   context.CancelCauseFunc
 	wakeups  wakeup.Signal
-	isPaced  bool          // used by the writer only
-	sentAt   time.Time     // of the last piece; used by the writer only
-	unsent   unsentLimiter // used by the writer only
+	takenAt  time.Time // when the link took the last piece; used by takePayload only
 
 	queue []upload // guarded by Exchange.mutex
 }
 
-// serveData serves an accepted data connection until it fails.
-func (e *Exchange) serveData(peer string, conn *connection) {
+// acceptData adds conn to its link, and serves that if it is new.
+func (e *Exchange) acceptData(conn *transport.Conn) error {
+	var refusal error
+	err := e.acceptor.Accept(conn, func(link *piecelink.Link, greeting []byte) {
+		var hello exchangepb.Hello
+		var peer string
+		if len(greeting) > maxHelloBytes {
+			refusal = fmt.Errorf("hello has %d bytes, expected at most %d", len(greeting), maxHelloBytes)
+		} else if refusal = proto.Unmarshal(greeting, &hello); refusal == nil {
+			peer, refusal = e.checkHello(conn, &hello)
+		}
+		if refusal == nil {
+			e.serveLink(peer, link)
+		}
+	})
+	return errors.Join(err, refusal)
+}
+
+// serveLink answers the requests of peer until link fails.
+func (e *Exchange) serveLink(peer string, link *piecelink.Link) {
 	ctx, cancel := context.WithCancelCause(e.lifetime)
 	defer cancel(nil)
-	conn.closeWhenDone(ctx)
-	u := e.newUploader(peer, conn, cancel)
+	u := e.newUploader(peer, link, cancel)
 	if !e.registerUploader(u) {
-		e.config.Logger.Warn("data connection refused", "peer", peer, "limit", e.limits.maxUploadConnections)
+		e.config.Logger.Warn("link refused", "peer", peer, "limit", e.limits.maxUploadLinks)
 		return
 	}
 	defer e.removeUploader(u)
-	e.goroutines.Go(func() { cancel(u.writeResponses(ctx)) })
-	cancel(u.readRequests())
-	e.config.Logger.Debug("upload connection closed", "peer", peer, "error", context.Cause(ctx))
+	options := piecelink.Options{StallTimeout: e.limits.stallTimeout, MinRate: minInRackUploadRate}
+	if link.IsRemote() {
+		options.MinRate = minCrossRackUploadRate
+	}
+	link.Configure(options)
+	err := link.Run(ctx, piecelink.Handlers{NextPayload: u.takePayload, HandleMessage: u.handleRequest})
+	e.config.Logger.Debug("upload link closed", "peer", peer, "error", err)
 }
 
-func (e *Exchange) newUploader(peer string, conn *connection, cancel context.CancelCauseFunc) *uploader {
-	return &uploader{
-		exchange:  e,
-		stripeKey: stripeKey{peer, int(conn.hello.GetStripe())},
-		conn:      conn,
-		cancel:    cancel,
-		wakeups:   wakeup.NewSignal(),
-		sentAt:    time.Now(),
-	}
+func (e *Exchange) newUploader(peer string, link *piecelink.Link, cancel context.CancelCauseFunc) *uploader {
+	return &uploader{exchange: e, linkKey: linkKey{peer, link.IsRemote()}, link: link, cancel: cancel, wakeups: wakeup.NewSignal(), takenAt: time.Now()}
 }
 
 // removeUploader releases the queued requests of u.
 func (e *Exchange) removeUploader(u *uploader) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.uploaders[u.stripeKey] == u {
-		delete(e.uploaders, u.stripeKey)
+	if e.uploaders[u.linkKey] == u {
+		delete(e.uploaders, u.linkKey)
 	}
 	for index := range u.queue {
 		u.releaseUpload(&u.queue[index])
@@ -106,40 +124,32 @@ func (e *Exchange) removeUploader(u *uploader) {
 	u.queue = nil
 }
 
-// registerUploader makes u the only uploader for its stripe, unless the limit is reached.
+// registerUploader makes u the only uploader for its key, unless the limit is reached.
 func (e *Exchange) registerUploader(u *uploader) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if previous := e.uploaders[u.stripeKey]; previous != nil {
+	if previous := e.uploaders[u.linkKey]; previous != nil {
 		previous.cancel(errUploaderReplaced)
-	} else if len(e.uploaders) >= e.limits.maxUploadConnections {
+	} else if len(e.uploaders) >= e.limits.maxUploadLinks {
 		return false
 	}
-	e.uploaders[u.stripeKey] = u
+	e.uploaders[u.linkKey] = u
 	return true
 }
 
-func (u *uploader) readRequests() error {
-	for {
-		request, err := readHeader(u.conn.reader)
-		if err != nil {
-			return err
-		}
-		if err := request.validateRequest(); err != nil {
-			return err
-		}
-		if err := u.handleRequest(request); err != nil {
-			return err
-		}
+func (u *uploader) handleRequest(message []byte) error {
+	requestID, request, err := decodeMessage(message)
+	if err != nil {
+		return err
 	}
-}
-
-func (u *uploader) handleRequest(request header) error {
+	if err := request.validateRequest(); err != nil {
+		return err
+	}
 	e := u.exchange
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if request.kind == kindCancel {
-		u.cancelUpload(request.key)
+		u.cancelUpload(requestID)
 		return nil
 	}
 	if len(u.queue) >= maxPipelinedRequests {
@@ -149,11 +159,17 @@ func (u *uploader) handleRequest(request header) error {
 	if request.kind == kindRequestInRack {
 		e.unforwarded.recordRequest(now, request.key)
 	}
+	added := upload{requestID: requestID, request: request}
 	if content := e.findHolder(request.key); content != nil { // The piece must stay cached until its turn.
+		added.contentBytes = content.sizeBytes
 		selected, _ := u.selectResponseEncoding(content, request)
 		e.cache.renewPiece(now, cacheKey{request.key, selected})
 	}
-	u.queue = append(u.queue, upload{request: request})
+	index := len(u.queue)
+	for index > 0 && u.queue[index-1].contentBytes > urgentSizeRatio*added.contentBytes {
+		index--
+	}
+	u.queue = slices.Insert(u.queue, index, added)
 	u.readAhead()
 	u.wakeups.Notify()
 	return nil
@@ -169,7 +185,7 @@ func (u *uploader) readAhead() {
 			!u.getClassQuota(next.request.kind).canReadAhead() {
 			continue
 		}
-		*next = u.admitRequest(next.request)
+		u.admitUpload(next)
 		piece := next.piece
 		if piece.isLoaded {
 			continue
@@ -199,26 +215,25 @@ func (u *uploader) getClassQuota(kind frameKind) *uploadQuota {
 	return &u.exchange.crossRackUploads
 }
 
-// admitRequest reserves quota and the piece for request, or refuses it.
-func (u *uploader) admitRequest(request header) upload {
-	e := u.exchange
-	content := e.findHolder(request.key)
-	if content == nil {
-		return upload{request: request, refusal: kindMissing}
-	}
-	classQuota := u.getClassQuota(request.kind)
-	if classQuota.isExhausted() {
+// admitUpload reserves quota and the piece for upload, or refuses it.
+func (u *uploader) admitUpload(upload *upload) {
+	e, request := u.exchange, upload.request
+	content, classQuota := e.findHolder(request.key), u.getClassQuota(request.kind)
+	switch {
+	case content == nil:
+		upload.refusal = kindMissing
+	case classQuota.isExhausted():
 		e.statistics.RefusedRequests++
-		return upload{request: request, refusal: kindBusy}
+		upload.refusal = kindBusy
+	default:
+		selected, base := u.selectResponseEncoding(content, request)
+		upload.piece = e.ensurePiece(content, cacheKey{request.key, selected}, base)
+		upload.piece.referenceCount++
+		classQuota.reservePiece(upload.piece.sizeBytes)
 	}
-	selected, base := u.selectResponseEncoding(content, request)
-	piece := e.ensurePiece(content, cacheKey{request.key, selected}, base)
-	piece.referenceCount++
-	classQuota.reservePiece(piece.sizeBytes)
-	return upload{request: request, piece: piece}
 }
 
-// releaseUpload undoes admitRequest.
+// releaseUpload undoes admitUpload.
 func (u *uploader) releaseUpload(upload *upload) {
 	if upload.piece == nil {
 		return
@@ -228,25 +243,39 @@ func (u *uploader) releaseUpload(upload *upload) {
 	upload.piece = nil
 }
 
-// cancelUpload turns the queued request for key into a refusal. A piece that is
-// being written is sent in full.
-func (u *uploader) cancelUpload(key pieceKey) {
-	index := slices.IndexFunc(u.queue, func(upload upload) bool { return upload.request.key == key && upload.refusal == 0 })
-	if index >= 0 {
+// cancelUpload refuses a queued request. A piece that the link has taken is sent in full.
+func (u *uploader) cancelUpload(requestID uint64) {
+	if index := slices.IndexFunc(u.queue, func(upload upload) bool { return upload.requestID == requestID }); index >= 0 {
 		u.releaseUpload(&u.queue[index])
-		u.queue[index].refusal = kindCancelled
+		u.sendRefusal(u.queue[index], kindCancelled)
+		u.queue = slices.Delete(u.queue, index, index+1)
 	}
 }
 
-func (u *uploader) writeResponses(ctx context.Context) error {
-	for u.wakeups.Wait(ctx) {
-		for upload, isQueued := u.takeUpload(); isQueued; upload, isQueued = u.takeUpload() {
-			if err := u.writeResponse(upload); err != nil {
-				return fmt.Errorf("send piece %d: %w", upload.request.key.index, err)
+func (u *uploader) sendRefusal(upload upload, refusal frameKind) {
+	u.link.SendMessage(header{kind: refusal, key: upload.request.key}.encodeMessage(upload.requestID))
+}
+
+// takePayload returns the next piece for the link, and refuses the requests before it.
+func (u *uploader) takePayload(ctx context.Context) (piecelink.Payload, error) {
+	calledAt := time.Now()
+	for {
+		switch upload, isQueued := u.takeUpload(); {
+		case !isQueued && !u.wakeups.Wait(ctx):
+			return piecelink.Payload{}, context.Cause(ctx)
+		case !isQueued:
+		case upload.piece == nil:
+			u.sendRefusal(upload, upload.refusal)
+		default:
+			payload, err := u.preparePayload(upload, calledAt)
+			if err == nil {
+				return payload, nil
 			}
+			u.exchange.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)
+			u.finishUpload(upload, 0, writerTimes{})
+			u.sendRefusal(upload, kindMissing)
 		}
 	}
-	return context.Cause(ctx)
 }
 
 // takeUpload removes the head of the queue and returns it admitted.
@@ -259,70 +288,47 @@ func (u *uploader) takeUpload() (_ upload, isQueued bool) {
 	first := u.queue[0]
 	u.queue = slices.Delete(u.queue, 0, 1)
 	if !first.isAdmitted() {
-		first = u.admitRequest(first.request)
+		u.admitUpload(&first)
 	}
 	u.readAhead()
 	first.hasBacklog = u.hasCoderBacklog()
 	return first, true
 }
 
-// writeResponse answers upload and releases it.
-func (u *uploader) writeResponse(upload upload) error {
-	e, piece := u.exchange, upload.piece
-	if piece == nil {
-		return u.writeRefusal(upload.request, upload.refusal)
-	}
+// preparePayload returns the payload of an admitted upload. The link has had room since calledAt.
+func (u *uploader) preparePayload(upload upload, calledAt time.Time) (piecelink.Payload, error) {
 	startTime := time.Now()
-	frame, err := e.prepareFrame(piece)
-	times, readyTime := writerTimes{idle: startTime.Sub(u.sentAt)}, time.Now()
-	if upload.hasBacklog && piece.sizeBytes > maxInlineBytes { // The writer encodes a smaller piece itself, even on a full link.
+	frame, err := u.exchange.prepareFrame(upload.piece)
+	if err != nil {
+		return piecelink.Payload{}, err
+	}
+	readyTime := time.Now()
+	times := writerTimes{idle: startTime.Sub(calledAt), writing: calledAt.Sub(u.takenAt), total: readyTime.Sub(u.takenAt)}
+	if upload.hasBacklog && upload.piece.sizeBytes > maxInlineBytes { // The writer encodes a smaller piece itself, even on a full link.
 		times.stalled = u.measureStall(readyTime.Sub(startTime))
 	}
-	sentBytes := 0
-	if err != nil {
-		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)
-		err = u.writeRefusal(upload.request, kindMissing)
-	} else if err = u.writeFrame(frame, upload.request.kind); err == nil {
-		sentBytes = len(frame.getPayload())
-	}
-	times.writing, times.total, u.sentAt = time.Since(readyTime), time.Since(u.sentAt), time.Now()
+	u.takenAt = readyTime
+	return piecelink.Payload{
+		ID: upload.requestID, Header: slices.Concat(frame.bytes[:headerBytes], frame.key[:]), Ciphertext: frame.getCiphertext(),
+		Release: func(isSent bool) {
+			sentBytes := 0
+			if isSent {
+				sentBytes = len(frame.getPayload())
+			}
+			u.finishUpload(upload, sentBytes, times)
+		},
+	}, nil
+}
 
+// finishUpload releases an upload that the link has taken, and counts it unless sentBytes is zero.
+func (u *uploader) finishUpload(upload upload, sentBytes int, times writerTimes) {
+	e := u.exchange
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if sentBytes > 0 {
-		u.recordResponse(piece, sentBytes, times)
-		e.statistics.UploadedBytes += int64(piece.sizeBytes)
+		u.recordResponse(upload.piece, sentBytes, times)
+		e.statistics.UploadedBytes += int64(upload.piece.sizeBytes)
 		e.addTraffic(u.peer, Traffic{SentBytes: int64(sentBytes)})
 	}
-	u.getClassQuota(upload.request.kind).releasePiece(piece.sizeBytes)
-	piece.release()
-	return err
-}
-
-func (u *uploader) writeRefusal(request header, refusal frameKind) error {
-	return u.writeFrame(&frameBuffer{bytes: header{kind: refusal, key: request.key}.appendTo(nil)}, request.kind)
-}
-
-// writeFrame fails if the peer reads frame, and the socket's backlog before it,
-// slower than the minimum rate for requestKind.
-func (u *uploader) writeFrame(frame *frameBuffer, requestKind frameKind) error {
-	minRate := minCrossRackUploadRate
-	if requestKind == kindRequestInRack {
-		minRate = minInRackUploadRate
-	} else if !u.isPaced {
-		u.isPaced = true
-		if err := u.conn.EnablePacing(); err != nil {
-			return fmt.Errorf("enable pacing: %w", err)
-		}
-	}
-	if u.unsent.addFrame(time.Now(), len(frame.bytes)) {
-		if err := u.conn.SetUnsentLimit(u.unsent.limitBytes); err != nil {
-			return fmt.Errorf("set the limit of unsent bytes: %w", err)
-		}
-	}
-	transferTime := time.Duration(len(frame.bytes)+u.unsent.limitBytes) * time.Second / time.Duration(minRate)
-	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.limits.stallTimeout + transferTime)); err != nil {
-		return err
-	}
-	return u.conn.sendFrame(frame)
+	u.releaseUpload(&upload)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/swarm"
@@ -63,17 +64,37 @@ func TestCancelDropsQueuedRequest(t *testing.T) {
 	conn.sendFrame(kindRequestInRack, 1, 0, nil)
 	conn.sendFrame(kindCancel, 1, 0, nil)
 	conn.sendFrame(kindRequestInRack, 2, 0, nil)
-	waitUntil(t, func() bool {
-		node.mutex.Lock()
-		defer node.mutex.Unlock()
-		u := node.uploaders[stripeKey{peer: "mock"}]
-		return u != nil && len(u.queue) > 0 && u.queue[len(u.queue)-1].request.key.index == 2
-	})
+	require.Equal(t, header{kind: kindCancelled, key: pieceKey{testContent, 1}}, conn.receiveFrame())
 	close(diskResumed)
-	for _, expected := range []frameKind{kindRawPiece, kindCancelled, kindRawPiece} {
-		require.Equal(t, expected, conn.receiveFrame().kind)
+	for _, expected := range []int{0, 2} {
+		require.Equal(t, header{kindRawPiece, pieceKey{testContent, expected}, smallPieceBytes, encodingRaw}, conn.receiveFrame())
 	}
 	node.requireQuotasFree()
+}
+
+func TestSmallContentOvertakesQueuedRequests(t *testing.T) {
+	const urgentContent, pieceCount = testContent + 1, urgentSizeRatio + 1
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	diskResumed := make(chan struct{})
+	content := node.shareContent(generatePieces(pieceCount, smallPieceBytes, 0xff), true)
+	content.beforeRead = func(int) error {
+		<-diskResumed
+		return nil
+	}
+	node.AddContent(urgentContent, &memoryContent{pieces: content.pieces[:1]}, bitset.New(1).Set(0), false)
+	conn := fleet.dialNode("mock", node, dataProtocol)
+	for piece := range pieceCount {
+		conn.sendFrame(kindRequestInRack, piece, 0, nil)
+	}
+	waitUntil(t, func() bool { return content.readCount.Load() == 1 })
+	conn.sendMessage(header{kind: kindRequestInRack, key: pieceKey{urgentContent, 0}})
+	conn.sendFrame(kindCancel, pieceCount-1, 0, nil)
+	require.Equal(t, kindCancelled, conn.receiveFrame().kind)
+	close(diskResumed)
+	for _, expected := range []pieceKey{{testContent, 0}, {urgentContent, 0}, {testContent, 1}} {
+		require.Equal(t, expected, conn.receiveFrame().key)
+	}
 }
 
 func TestQueuedRequestsBeyondTheQuotaAreServed(t *testing.T) {
@@ -131,12 +152,17 @@ func TestStalledReceiversLoseTheirSlots(t *testing.T) {
 }
 
 func TestInvalidRequestsCloseTheConnection(t *testing.T) {
-	request := header{kindRequestInRack, pieceKey{testContent, 0}, 0, encodingRaw}.appendTo(nil)
+	encode := func(message header) []byte {
+		return encodeLinkFrame(linkMessage, [4]uint64{}, message.encodeMessage(0))
+	}
+	request := encode(header{kindRequestInRack, pieceKey{testContent, 0}, 0, encodingRaw})
 	for name, data := range map[string][]byte{
-		"unknown kind":      header{kind: 99}.appendTo(nil),
-		"response kind":     header{kind: kindRawPiece}.appendTo(nil),
-		"payload":           header{kind: kindRequestInRack, payloadBytes: 1}.appendTo(nil),
-		"too many requests": slices.Repeat(request, 100*maxPipelinedRequests),
+		"unknown kind":      encode(header{kind: 99}),
+		"response kind":     encode(header{kind: kindRawPiece}),
+		"payload":           encode(header{kind: kindRequestInRack, payloadBytes: 1}),
+		"short message":     encodeLinkFrame(linkMessage, [4]uint64{}, []byte{1}),
+		"block":             encodeLinkFrame(linkBlock, [4]uint64{0, 1, 0, 1}, nil),
+		"too many requests": slices.Repeat(request, 2*maxPipelinedRequests),
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet := newTestFleet(t)

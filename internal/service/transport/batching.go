@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"io"
 	"net"
 	"sync"
@@ -16,8 +17,9 @@ var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 type batchingConn struct {
 	net.Conn
 
-	tcp    net.Conn  // the socket below Conn
-	reader io.Reader // Conn, or a recordReader of it
+	tcp    net.Conn      // the socket below Conn
+	source *bufio.Reader // of Conn
+	reader io.Reader     // source, or a recordReader of it
 
 	// mutex is needed because TLS also writes while it reads: alerts and key updates.
 	mutex    sync.Mutex

@@ -59,11 +59,12 @@ func performHandshake(ctx context.Context, socket net.Conn, trusted *credentials
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	batching := &batchingConn{Conn: wrapDirect(socket), tcp: socket}
-	batching.reader = batching.Conn
+	batching.readWholeRecords()
 	secure := wrapTLS(batching, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, explainAlert(err)
 	}
+	batching.reader = batching.source
 	state := secure.ConnectionState()
 	peer, err := credentials.ParseIdentity(state.PeerCertificates[0])
 	if err != nil {

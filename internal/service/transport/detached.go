@@ -84,12 +84,19 @@ func (c *Conn) WriteDetached(message, ciphertext []byte) error {
 }
 
 // OpenDetachedReader returns the reader of the ciphertexts that the peer passes to WriteDetached. The goroutine
-// that reads c reads each of them in full, right after its message. TLS reads ahead until this call,
-// so it must come while the peer is waiting for this side, with all of the peer's earlier messages read.
+// that reads c reads each of them in full, right after its message. TLS reads ahead from the first Read until this
+// call, so it must precede that, or come while the peer is waiting for this side, with all of its earlier messages read.
 func (c *Conn) OpenDetachedReader() io.Reader {
-	source := bufio.NewReaderSize(c.socket.Conn, recordBufferSize)
-	c.socket.reader = &recordReader{source: source}
-	return source
+	c.socket.readWholeRecords()
+	return c.socket.source
+}
+
+// readWholeRecords stops TLS from reading ahead.
+func (c *batchingConn) readWholeRecords() {
+	if c.source == nil {
+		c.source = bufio.NewReaderSize(c.Conn, recordBufferSize)
+	}
+	c.reader = &recordReader{source: c.source}
 }
 
 // recordReader ends each read at the end of a TLS record, so that TLS consumes nothing beyond the record that it needs.

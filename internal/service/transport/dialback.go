@@ -119,11 +119,12 @@ func (b *DialBack) answerRequest(ctx context.Context, request dialBackRequest) e
 	}
 	defer conn.Close()
 	stopClosing := context.AfterFunc(dialCtx, func() { conn.Close() })
+	conn.socket.readWholeRecords() // The handler may call OpenDetachedReader, as after a handshake.
 	var protocol wrapperspb.StringValue
 	if err := errors.Join(conn.WriteMessage(wrapperspb.String(request.token)), conn.ReadMessage(&protocol, maxDialBackMessageSize)); err != nil || !stopClosing() {
 		return err
 	}
-	conn.protocol = protocol.GetValue()
+	conn.protocol, conn.socket.reader = protocol.GetValue(), conn.socket.source
 	b.hasAnswered.Store(true)
 	b.server.dispatchConnection(ctx, conn)
 	return nil

@@ -17,6 +17,8 @@ type directConn struct {
 	net.Conn
 
 	raw syscall.RawConn
+	// arrival is nil unless Conn.EnableArrivalTimes has been called. Only the reader uses it.
+	arrival *arrivalStamp
 }
 
 // wrapDirect returns socket unchanged if it has no file descriptor.
@@ -35,7 +37,11 @@ func (c *directConn) Read(buffer []byte) (count int, err error) {
 	}
 	var errno syscall.Errno
 	err = c.raw.Read(func(descriptor uintptr) (isDone bool) {
-		count, errno = transferBytes(syscall.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+		if c.arrival != nil {
+			count, errno = c.arrival.readStamped(descriptor, buffer)
+		} else {
+			count, errno = transferBytes(syscall.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+		}
 		return errno != syscall.EAGAIN
 	})
 	if err == nil && errno == 0 && count == 0 {
@@ -72,7 +78,7 @@ func (c *directConn) selectError(operation string, pollErr error, errno syscall.
 	return &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(operation, errno)}
 }
 
-// transferBytes performs one read or writev, of length bytes or vectors at address.
+// transferBytes performs one read or writev, of length bytes or vectors at address, or one recvmsg without flags.
 func transferBytes(call, descriptor uintptr, address unsafe.Pointer, length int) (int, syscall.Errno) {
 	for {
 		count, _, errno := syscall.RawSyscall(call, descriptor, uintptr(address), uintptr(length))

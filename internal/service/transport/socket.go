@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -83,11 +85,39 @@ func (c *Conn) SetWindowClamp(sizeBytes int) error {
 	return c.setOption(unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, sizeBytes)
 }
 
+// SetCongestionControl selects the algorithm of this connection. It fails if the kernel lacks it, or does not allow it to this process or route.
+func (c *Conn) SetCongestionControl(name string) error {
+	raw, err := c.getRawSocket()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// WaitUntilWritable returns once the kernel holds less than half of the unsent limit, or the write deadline has passed.
+func (c *Conn) WaitUntilWritable() error {
+	raw, err := c.getRawSocket()
+	if err != nil {
+		return err
+	}
+	return raw.Write(func(descriptor uintptr) (isDone bool) {
+		// Polling also makes the kernel signal the next free space. See directConn for the raw call.
+		request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLOUT}, unix.Timespec{}
+		readyCount, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		return readyCount != 0 // After an error, the write waits instead.
+	})
+}
+
 // TCPState is part of the kernel's TCP_INFO.
 type TCPState struct {
-	MinRoundTrip time.Duration
-	SegmentBytes int // the largest payload that the peer may send in one packet
-	UnsentBytes  int // written, but not yet sent
+	MinRoundTrip    time.Duration
+	RoundTrip       time.Duration // smoothed
+	SendWindowBytes int           // the least of the congestion window, the send buffer and the peer's receive window
+	SegmentBytes    int           // the largest payload that the peer may send in one packet
+	UnsentBytes     int           // written, but not yet sent
 }
 
 // GetTCPState returns the zero TCPState if the socket is closed.
@@ -95,7 +125,13 @@ func (c *Conn) GetTCPState() (state TCPState) {
 	if raw, err := c.getRawSocket(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				state = TCPState{MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, SegmentBytes: int(info.Advmss), UnsentBytes: int(info.Notsent_bytes)}
+				bufferBytes, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF)
+				congestionBytes := min(int(info.Snd_cwnd)*int(info.Snd_mss), bufferBytes/2) // The rest holds unsent bytes and metadata.
+				state = TCPState{
+					MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
+					SendWindowBytes: min(congestionBytes, cmp.Or(int(info.Snd_wnd), congestionBytes)), // Kernels before 5.4 report no receive window.
+					SegmentBytes:    int(info.Advmss), UnsentBytes: int(info.Notsent_bytes),
+				}
 			}
 		})
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -20,11 +22,13 @@ const (
 	// delayQueueCount is the number of writers in one direction. A write runs the rest of the frame's path,
 	// which saturates one thread at a few hundred Mbit/s. Each pair of hosts keeps to one writer.
 	delayQueueCount = 7
+	// jitterInterval is the time between two independent values of a varying delay. It exceeds any jitter, so frames keep their order.
+	jitterInterval = 200 * time.Millisecond
 	// The IPv4 addresses of a frame follow the virtio header, the Ethernet header and 12 bytes.
 	addressesOffset, addressesBytes = 10 + ethernetHeaderBytes + 12, 8
 )
 
-// delayLine joins two tap devices and holds each frame for a fixed time. It
+// delayLine joins two tap devices and holds each frame for a time. It
 // replaces netem, which some kernels lack. Frames stay offloaded, so it costs
 // two copies per batch of up to 64 KiB.
 type delayLine struct {
@@ -35,6 +39,22 @@ type delayLine struct {
 type delayedFrame struct {
 	data  []byte
 	dueAt time.Time
+}
+
+// delayModel is the delay of one direction: a base, plus 0 to jitter, which is interpolated between random values.
+type delayModel struct {
+	base, jitter time.Duration
+	seed         uint64
+	start        time.Time
+}
+
+func (m delayModel) computeDelay(now time.Time) time.Duration {
+	if m.jitter == 0 {
+		return m.base
+	}
+	index, fraction := math.Modf(now.Sub(m.start).Seconds() / jitterInterval.Seconds())
+	drawShare := func(index float64) float64 { return rand.New(rand.NewPCG(m.seed, uint64(index))).Float64() }
+	return m.base + time.Duration(float64(m.jitter)*((1-fraction)*drawShare(index)+fraction*drawShare(index+1)))
 }
 
 // createDelayedPair is like createVethPair with a one-way delay.
@@ -53,8 +73,9 @@ func (n *Network) createDelayedPair(local, remote *Namespace, name string, delay
 			return nil, nil, err
 		}
 	}
-	line.forwardFrames(line.taps[0], line.taps[1], delay)
-	line.forwardFrames(line.taps[1], line.taps[0], delay)
+	for index, tap := range line.taps {
+		line.forwardFrames(tap, line.taps[1-index], delayModel{delay, n.config.Impairments.SiteJitter, uint64(2*len(n.delayLines) + index), time.Now()})
+	}
 	return ends[0], ends[1], nil
 }
 
@@ -83,7 +104,7 @@ func openTap(namespace *Namespace, name string) (tap *os.File, err error) {
 }
 
 // forwardFrames starts the goroutines of one direction, which end when source is closed.
-func (l *delayLine) forwardFrames(source, destination *os.File, delay time.Duration) {
+func (l *delayLine) forwardFrames(source, destination *os.File, model delayModel) {
 	var queues [delayQueueCount]chan delayedFrame
 	for index := range queues {
 		queues[index] = make(chan delayedFrame, maxDelayedFrameCount)
@@ -101,7 +122,8 @@ func (l *delayLine) forwardFrames(source, destination *os.File, delay time.Durat
 				break
 			}
 			queue := queues[crc32.ChecksumIEEE(buffer[addressesOffset:][:addressesBytes])%delayQueueCount]
-			queue <- delayedFrame{data: slices.Clone(buffer[:size]), dueAt: time.Now().Add(delay)}
+			now := time.Now()
+			queue <- delayedFrame{data: slices.Clone(buffer[:size]), dueAt: now.Add(model.computeDelay(now))}
 		}
 		for _, queue := range &queues {
 			close(queue)

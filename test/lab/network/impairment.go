@@ -15,10 +15,12 @@ const (
 	lossResolution = 1_000_000
 )
 
-// Impairments drop packets on their way into each rack. They need the nft program.
+// Impairments drop or delay packets on their way into each rack. Dropping needs the nft program.
 type Impairments struct {
 	// SiteLoss is the probability that a packet from another site is dropped.
 	SiteLoss float64
+	// SiteJitter is the most that each direction of a site link with a round trip adds to its delay.
+	SiteJitter time.Duration
 	// ConnectionRate and HostPairRate police each TCP connection and each pair of addresses; 0 is unlimited.
 	ConnectionRate, HostPairRate int64
 }

@@ -139,6 +139,7 @@ func (s *Scenario) validate() error {
 		checkRange("topology.site_link_rate", topology.SiteLinkRate, 100e3, 200e9),
 		checkRange("topology.queue", topology.Queue.Duration, time.Millisecond, 10*time.Second),
 		CheckChoice("topology.site_graph", topology.SiteGraph, "mesh", "ring", "chain", "star"),
+		checkRange("topology.site_jitter in seconds", topology.SiteJitter.Seconds(), 0, 0.1),
 		checkRange("topology.site_loss", topology.SiteLoss, 0, 0.5),
 		checkRange("topology.connection_share", topology.ConnectionShare, 0, 10),
 		checkRange("topology.host_pair_share", topology.HostPairShare, 0, 10),

@@ -53,6 +53,8 @@ type Topology struct {
 	SiteRoundTrip Duration            `toml:"site_round_trip" json:"site_round_trip"`
 	RoundTrips    map[string]Duration `toml:"round_trips"     json:"round_trips,omitempty"` // by pattern of a site link
 
+	// SiteJitter is the most that each direction of a site link with a round trip adds to its delay.
+	SiteJitter Duration `toml:"site_jitter" json:"site_jitter,omitzero"`
 	// SiteLoss is the probability that a packet from another site is dropped before it reaches a rack.
 	SiteLoss float64 `toml:"site_loss" json:"site_loss,omitempty"`
 	// Policers drop what one connection, or one pair of hosts, sends into a rack beyond these shares of UplinkRate.

@@ -82,6 +82,7 @@ func buildNetworkConfig(topology scenario.Topology) network.Config {
 	return network.Config{
 		RackPoolRate: int64(topology.GetRackPoolRate()), Queue: topology.Queue.Duration, CongestionControl: topology.CongestionControl,
 		Impairments: network.Impairments{
+			SiteJitter:     topology.SiteJitter.Duration,
 			SiteLoss:       topology.SiteLoss,
 			ConnectionRate: int64(topology.ConnectionShare * float64(topology.UplinkRate)),
 			HostPairRate:   int64(topology.HostPairShare * float64(topology.UplinkRate)),

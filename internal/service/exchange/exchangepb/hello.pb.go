@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Hello is the first message that the dialling node sends on a control or data
-// connection.
+// Hello is the first message that the dialling node sends on a control
+// connection, and the greeting of a link.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Version of the peer protocol. The acceptor closes on any other value.
@@ -31,16 +31,10 @@ type Hello struct {
 	Sender string `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
 	// Node name that the dialler expects at this address.
 	Recipient string `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	// Distinguishes the data connections of one dialler, from 0.
-	Stripe uint32 `protobuf:"varint,4,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	// The HOST:PORT that the dialler advertises, if it knows its host.
 	SenderAddress string `protobuf:"bytes,5,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
-	// True if the dialler reads encrypted payloads outside TLS.
-	AcceptsDetachedPayloads bool `protobuf:"varint,6,opt,name=accepts_detached_payloads,json=acceptsDetachedPayloads,proto3" json:"accepts_detached_payloads,omitempty"`
-	// True if the dialler decodes the fast variants of the encodings, and marks them with the highest bit.
-	AcceptsFastEncodings bool `protobuf:"varint,7,opt,name=accepts_fast_encodings,json=acceptsFastEncodings,proto3" json:"accepts_fast_encodings,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -94,32 +88,11 @@ func (x *Hello) GetRecipient() string {
 	return ""
 }
 
-func (x *Hello) GetStripe() uint32 {
-	if x != nil {
-		return x.Stripe
-	}
-	return 0
-}
-
 func (x *Hello) GetSenderAddress() string {
 	if x != nil {
 		return x.SenderAddress
 	}
 	return ""
-}
-
-func (x *Hello) GetAcceptsDetachedPayloads() bool {
-	if x != nil {
-		return x.AcceptsDetachedPayloads
-	}
-	return false
-}
-
-func (x *Hello) GetAcceptsFastEncodings() bool {
-	if x != nil {
-		return x.AcceptsFastEncodings
-	}
-	return false
 }
 
 // HelloReply is the first message that the acceptor sends on a control connection.
@@ -173,15 +146,12 @@ var File_internal_service_exchange_exchangepb_hello_proto protoreflect.FileDescr
 
 const file_internal_service_exchange_exchangepb_hello_proto_rawDesc = "" +
 	"\n" +
-	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"\x88\x02\n" +
+	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"\x90\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1c\n" +
-	"\trecipient\x18\x03 \x01(\tR\trecipient\x12\x16\n" +
-	"\x06stripe\x18\x04 \x01(\rR\x06stripe\x12%\n" +
-	"\x0esender_address\x18\x05 \x01(\tR\rsenderAddress\x12:\n" +
-	"\x19accepts_detached_payloads\x18\x06 \x01(\bR\x17acceptsDetachedPayloads\x124\n" +
-	"\x16accepts_fast_encodings\x18\a \x01(\bR\x14acceptsFastEncodings\"7\n" +
+	"\trecipient\x18\x03 \x01(\tR\trecipient\x12%\n" +
+	"\x0esender_address\x18\x05 \x01(\tR\rsenderAddressJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"7\n" +
 	"\n" +
 	"HelloReply\x12)\n" +
 	"\x10is_bidirectional\x18\x01 \x01(\bR\x0fisBidirectionalB0Z.rackswarm/internal/service/exchange/exchangepbb\x06proto3"

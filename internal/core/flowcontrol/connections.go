@@ -1,0 +1,119 @@
+package flowcontrol
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// MaxConnectionCount bounds the connections that carry the blocks of one link.
+	MaxConnectionCount = 256
+
+	// A period lasts minPeriod plus two round trips. After an increase, the handshakes first get a period and a round trip.
+	minPeriod = 40 * time.Millisecond
+	// A window of windowMargin times what the link carries in a round trip is not its limit. The count has the same margin.
+	windowMargin = 1.4
+	// maxGrowth bounds the factor of one increase. It must raise the rate by minRateGain, or else
+	// the limit applies to the pair of hosts, and the previous count stays for holdDuration.
+	maxGrowth    = 4
+	minRateGain  = 1.2
+	holdDuration = time.Second
+	// A long path on which loss holds a connection below lossyWindowSegmentCount gets one at once
+	// for each roundTripPerConnection, since each increase takes five round trips.
+	lossyWindowSegmentCount = 40
+	roundTripPerConnection  = 5 * time.Millisecond
+	// A count that suffices falls by an eighth each holdDuration, or each period while a connection's window is under minWindowSegmentCount.
+	minWindowSegmentCount = 4
+
+	// One core sends each connection, and is nearly the limit at maxConnectionRate, in bytes per second.
+	maxConnectionRate = 600e6
+)
+
+// ConnectionCounter decides over how many connections the sender of a link spreads its blocks: the window
+// divided by what one connection carries in a round trip. The zero value has one connection.
+type ConnectionCounter struct {
+	extraCount int
+	period     countPeriod
+
+	previousCount int // before the increase that the current period tests, or zero
+	previousRate  float64
+	heldUntil     time.Time
+	changedAt     time.Time
+}
+
+// countPeriod accumulates the samples of one period.
+type countPeriod struct {
+	start                   time.Time
+	startStarvedTime        time.Duration
+	receivedBytes           int
+	sampleCount, emptyCount int     // all, and those without a queue
+	minPathBytes            float64 // the least, since the rate follows a window a round trip later
+}
+
+// GetCount returns the number of connections.
+func (c *ConnectionCounter) GetCount() int { return 1 + c.extraCount }
+
+// AddSample follows Window.AddSample of the same sample. A link without probes has a zero window and a nil site.
+func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site) {
+	period, roundTrip := &c.period, sample.Delay.BaseRoundTrip
+	if period.start.IsZero() || sample.Time.Before(period.start) {
+		period.start, period.startStarvedTime = maxTime(period.start, sample.Time), sample.Sender.StarvedTime
+		return
+	}
+	period.receivedBytes += sample.ReceivedBytes
+	if period.sampleCount++; sample.Delay.Queue == 0 {
+		period.emptyCount++
+	}
+	period.minPathBytes = min(cmp.Or(period.minPathBytes, window.pathBytes), window.pathBytes)
+	elapsed, duration := sample.Time.Sub(period.start), minPeriod+2*roundTrip
+	if elapsed < duration {
+		return
+	}
+	count, rate := c.GetCount(), float64(period.receivedBytes)/elapsed.Seconds()
+	nextCount := min(max(c.selectCount(sample, rate, site), 1+int(rate/maxConnectionRate)), MaxConnectionCount)
+	c.extraCount, c.previousCount, c.previousRate = nextCount-1, 0, rate
+	*period = countPeriod{start: sample.Time, startStarvedTime: sample.Sender.StarvedTime}
+	if nextCount != count {
+		c.changedAt = sample.Time
+	}
+	if nextCount > count {
+		c.previousCount, period.start = count, sample.Time.Add(duration+roundTrip)
+	} else if count > 1 && site != nil {
+		site.setConnectionCount(nextCount)
+	}
+}
+
+// selectCount ends a period in which the link carried rate bytes per second.
+func (c *ConnectionCounter) selectCount(sample Sample, rate float64, site *Site) int {
+	count, period := c.GetCount(), &c.period
+	if site == nil {
+		return count
+	}
+	// The window needs this many connections.
+	neededCount := period.minPathBytes / float64(max(sample.Sender.ConnectionBytes, 1))
+	hasBacklog := 4*(sample.Sender.StarvedTime-period.startStarvedTime) < sample.Time.Sub(period.start)
+	isSaturated := hasBacklog && 2*period.emptyCount > period.sampleCount && neededCount > windowMargin*float64(count)
+	switch {
+	case isSaturated && c.previousCount > 0 && rate < minRateGain*c.previousRate:
+		c.heldUntil = sample.Time.Add(holdDuration)
+		return c.previousCount
+	case isSaturated && sample.Time.After(c.heldUntil):
+		nextCount := int(min(math.Ceil(windowMargin*neededCount), float64(maxGrowth*count)))
+		if count == 1 && sample.Sender.ConnectionBytes < lossyWindowSegmentCount*sample.SegmentBytes { // Loss and policers affect a whole site.
+			return max(nextCount, site.getConnectionCount(), int(sample.Delay.BaseRoundTrip/roundTripPerConnection))
+		}
+		return max(nextCount, count)
+	case !isSaturated && (sample.Time.Sub(c.changedAt) > holdDuration || int(period.minPathBytes)+sample.BudgetBytes < minWindowSegmentCount*count*sample.SegmentBytes):
+		return max(count*7/8, 1)
+	default:
+		return count
+	}
+}
+
+func maxTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
