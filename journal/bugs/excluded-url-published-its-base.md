@@ -10,8 +10,6 @@
 
 **Regression.** A second tester found that this refused an S3 prefix with one excluded placeholder. A prefix is a directory, so it is accepted again.
 
-**Open.** An artifact with one excluded layer is still refused, and by reading so is a hub's repository or directory with one excluded file: every `snapshot` is a `Selection`, whether or not it names a file. No fix was attempted, and the check stays, since it prevents a wrong release. `TestArtifactWhoseOnlyFileIsExcludedIsADirectory` is an expected failure.
+**Second regression.** An artifact or a hub's directory with one excluded file was refused too, since the check counted entries. Each source now says whether it names a file.
 
-**Cost.** That refusal.
-
-**Tests.** `TestBucketWhoseOnlyFileIsExcludedIsRefused`, `TestPrefixWhoseOnlyObjectIsExcludedIsADirectory`.
+**Tests.** `TestArtifactWhoseOnlyFileIsExcludedIsADirectory`, `TestURLOfAnExcludedFileIsRefused`, `TestBucketWhoseOnlyFileIsExcludedIsRefused`, `TestPrefixWhoseOnlyObjectIsExcludedIsADirectory`.

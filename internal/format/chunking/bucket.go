@@ -37,6 +37,8 @@ type Bucket interface {
 type Selection interface {
 	// GetStrippedDirectory returns the directory of that tree to which the keys are relative, or "" for its root.
 	GetStrippedDirectory() string
+	// IsSingleFile reports whether the source names a file, and not a tree that may have only one.
+	IsSingleFile() bool
 }
 
 // Object is one version of an object in a Bucket.
@@ -92,7 +94,7 @@ func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 	if err == nil {
 		err = addObjects(listing, paths, included, objects, listedAt)
 	}
-	if err == nil && isSelection && len(paths) == 1 && len(objects) == 1 && len(listing.files) == 0 { // As in listSingleFile. A prefix is a directory.
+	if err == nil && isSelection && selection.IsSingleFile() && len(listing.files) == 0 { // As in listSingleFile.
 		return fmt.Errorf("%s is a single file, and is excluded", b)
 	}
 	if err == nil && !listing.options.AllowsIncomplete {

@@ -267,6 +267,8 @@ type selectedBucket struct{ *memoryBucket }
 
 func (selectedBucket) GetStrippedDirectory() string { return "" }
 
+func (b selectedBucket) IsSingleFile() bool { return len(b.contents) == 1 }
+
 func TestPrefixWhoseOnlyObjectIsExcludedIsADirectory(t *testing.T) {
 	_, err := ListBucket(t.Context(), &memoryBucket{contents: map[string]string{".keep": "x"}}, ListOptions{Excludes: []string{".keep"}})
 	require.NoError(t, err)

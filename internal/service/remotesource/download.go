@@ -28,7 +28,7 @@ func openDownload(ctx context.Context, source, hexDigest string) (*snapshot, err
 	if name == "" {
 		return nil, fmt.Errorf("source %q names no file, expected a URL such as https://HOST/model.gguf", files)
 	}
-	files.strippedDirectory = path.Dir(target.Path)
+	files.strippedDirectory, files.isSingleFile = path.Dir(target.Path), true
 	content := &blob{client: client, url: target, size: -1}
 	var attempts copyAttempts
 	err = client.callDuringOutage(ctx, func() error { return content.probeSize(ctx, &attempts) })

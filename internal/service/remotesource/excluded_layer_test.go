@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/chunking"
-	"rackswarm/test/knownissue"
 )
 
 func TestArtifactWhoseOnlyFileIsExcludedIsADirectory(t *testing.T) {
@@ -15,8 +14,13 @@ func TestArtifactWhoseOnlyFileIsExcludedIsADirectory(t *testing.T) {
 	registry.addManifest("layers", registry.addBlob("", "text", map[string]string{ocispec.AnnotationTitle: "README.md"}))
 	bucket, err := OpenBucket(t.Context(), startRegistry(t, registry, "", nil)+":v1", Options{})
 	require.NoError(t, err)
-	if _, err = chunking.ListBucket(t.Context(), bucket, chunking.ListOptions{Excludes: []string{"*.md"}}); err != nil {
-		require.ErrorContains(t, err, "is a single file, and is excluded")
-	}
-	knownissue.ExpectFailure(t, "an artifact whose only file is excluded is refused like the URL of that file", err != nil)
+	_, err = chunking.ListBucket(t.Context(), bucket, chunking.ListOptions{Excludes: []string{"*.md"}})
+	require.NoError(t, err)
+}
+
+func TestURLOfAnExcludedFileIsRefused(t *testing.T) {
+	bucket, err := OpenBucket(t.Context(), formatSecretURL(startServer(t, serveWeights, nil)), weightsOptions)
+	require.NoError(t, err)
+	_, err = chunking.ListBucket(t.Context(), bucket, chunking.ListOptions{Excludes: []string{"*"}})
+	require.ErrorContains(t, err, "is a single file, and is excluded")
 }

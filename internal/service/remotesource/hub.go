@@ -96,7 +96,8 @@ func (r hubRepository) listRevision(ctx context.Context, revision, selectedPath 
 	err := r.visitTree(ctx, commit.SHA, func(entry hubEntry) error {
 		key, isSelected := strings.CutPrefix(entry.Path, strings.TrimPrefix(selectedPath+"/", "/"))
 		if entry.Path == selectedPath && entry.Type != "directory" {
-			files.strippedDirectory, key, isSelected = path.Dir(selectedPath), path.Base(selectedPath), true
+			files.strippedDirectory, files.isSingleFile = path.Dir(selectedPath), true
+			key, isSelected = path.Base(selectedPath), true
 		}
 		directory, name := path.Split(entry.Path)
 		below, isEnclosing := strings.CutPrefix(selectedPath, directory)

@@ -25,6 +25,7 @@ type snapshot struct {
 	files    map[string]snapshotFile // by key
 	// strippedDirectory is the selected directory, or that of the selected file.
 	strippedDirectory string
+	isSingleFile      bool
 	// enclosing has the files of the directories above the selection, by the keys of chunking.Subtree.
 	enclosing map[string]snapshotFile
 }
@@ -61,6 +62,9 @@ func (s *snapshot) String() string { return s.location }
 
 // GetStrippedDirectory implements chunking.Selection.
 func (s *snapshot) GetStrippedDirectory() string { return s.strippedDirectory }
+
+// IsSingleFile implements chunking.Selection.
+func (s *snapshot) IsSingleFile() bool { return s.isSingleFile }
 
 func (s *snapshot) ListObjects(_ context.Context, visit func(chunking.Object) error) error {
 	for _, file := range s.files {
