@@ -71,6 +71,19 @@ func TestServersFinishOneReleaseOfAStreamAndSkipToTheNewest(t *testing.T) {
 	}
 }
 
+func TestNewServerJoinsThePinnedReleaseOfItsRack(t *testing.T) {
+	t.Parallel()
+	fleet := startFleetWithPinnedRelease(t)
+	publishToEveryServer(t, fleet, 4, 5)
+	joined := fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilServers("names the pinned release", func(server ServerStatus) bool {
+		return strings.Contains(server.Reason, `release "v3" is downloaded first`)
+	})
+	fleet.MustRun("limit", "--rack-ingress", "50Mbit")
+	waitForRelease("v5", WriteRelease(t, 5, largeSize), joined)
+	require.Equal(t, []string{"v3", "v5"}, listActivatedReleases(joined))
+}
+
 func TestRollbackWithdrawsAPinnedRelease(t *testing.T) {
 	t.Parallel()
 	fleet := startFleetWithPinnedRelease(t)

@@ -27,8 +27,9 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 			return fmt.Errorf("%w: cannot select the fallback of release %q: %w", ErrUnchanged, channel.Active.Name, err)
 		}
 	}
+	hadNoPlan := previous.GetChannel(o.channel).GetPlan() == nil
 	if cache.snapshot == nil {
-		channel.AddPastRollout(record.PastRollout{Release: *replaced})
+		channel.AddPastRollout(record.PastRollout{Release: *replaced, HadNoPlan: hadNoPlan})
 		channel.UpdateReselections(previous, o.channel)
 		return nil
 	}
@@ -36,6 +37,7 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	snapshot.State = previous // A rollback that has started since is replaced too.
 	status := snapshot.DescribeRollout(o.channel, replaced)
 	past := status.DescribeReplacement(channel.Active)
+	past.HadNoPlan = hadNoPlan
 	channel.PastRollouts = snapshot.ResolvePastRollouts(o.channel, channel.PastRollouts) // The servers' evidence ends with their processes.
 	channel.AddPastRollout(past)
 	if channel.UpdateReselections(previous, o.channel); hasNewPlan {

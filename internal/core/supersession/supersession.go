@@ -73,7 +73,7 @@ type Backlog struct {
 	releases []*record.Release
 	// activePosition is that of the active release in the last Input.
 	activePosition record.Position
-	// isBehind is set if the predecessor of that release was unfinished at its replacement. Only then is a release pinned.
+	// isBehind is set if the predecessor of that release was unfinished at its replacement, or a rack peer has pinned one of releases. Only then is a release pinned.
 	isBehind bool
 	// attempt is being activated, complete is the newest that the server holds, and download is a later one. Each may be nil.
 	attempt, complete, download *record.Release
@@ -86,22 +86,48 @@ func (b Backlog) Advance(input Input) Backlog {
 		return Backlog{}
 	}
 	next := Backlog{activePosition: active.Position, isBehind: b.isBehind}
-	if b.isBehind && b.isContinuedBy(input.Channel) {
+	if b.isContinuedBy(input.Channel) {
 		next.releases = slices.Clone(b.releases)
 	}
 	if active.Position != b.activePosition {
 		next.isBehind = b.activePosition.Compare(input.FinishedPosition) > 0
+		next.releases = append(next.releases, listMissedReleases(input.Channel, b.activePosition)...)
 	}
-	if isPinnable := !active.IsMoved() && !active.IsUnresolved(); next.isBehind && isPinnable && !slices.ContainsFunc(next.releases, hasPositionOf(active)) {
+	next.releases = slices.DeleteFunc(next.releases, input.isExcluded)
+	// A server that starts during a stream of releases follows its rack.
+	next.isBehind = next.isBehind || slices.ContainsFunc(next.releases, func(release *record.Release) bool { return input.GetDownload(release).RackFraction >= 0 })
+	if !next.isBehind {
+		return next
+	}
+	if !input.isExcluded(active) && !slices.ContainsFunc(next.releases, hasPositionOf(active)) {
 		next.releases = append(next.releases, active)
 	}
-	next.releases = slices.DeleteFunc(next.releases, func(release *record.Release) bool {
-		isStalled := release.Position != active.Position && input.GetDownload(release).IsStalled
-		return isStalled || release.Position.Compare(input.FinishedPosition) <= 0 ||
-			slices.Contains(input.BlockedPositions, release.Position) || !IsPermitted(input.Channel, release.Position)
-	})
 	next.pinReleases(input, b.download)
 	return next
+}
+
+// isExcluded reports whether the server must not pin release.
+func (i Input) isExcluded(release *record.Release) bool {
+	switch {
+	case release.IsMoved(), release.IsUnresolved(), release.Position.Compare(i.FinishedPosition) <= 0:
+		return true
+	case release.Position != i.Channel.Active.Position && i.GetDownload(release).IsStalled:
+		return true
+	default:
+		return slices.Contains(i.BlockedPositions, release.Position) || !IsPermitted(i.Channel, release.Position)
+	}
+}
+
+// listMissedReleases returns the replaced releases above position that other servers may have pinned, in ascending order:
+// those without a plan that have themselves replaced an unfinished rollout.
+func listMissedReleases(channel record.Channel, position record.Position) (releases []*record.Release) {
+	for index := len(channel.PastRollouts) - 2; index >= 0; index-- {
+		past := &channel.PastRollouts[index]
+		if past.HadNoPlan && past.Release.Position.Compare(position) > 0 && channel.PastRollouts[index+1].Outcome != record.OutcomeSucceeded {
+			releases = append(releases, &past.Release)
+		}
+	}
+	return releases
 }
 
 func hasPositionOf(release *record.Release) func(*record.Release) bool {

@@ -136,6 +136,28 @@ func TestServerJoinsOnlyAnEarlierDownloadOfItsRack(t *testing.T) {
 	require.Equal(t, []string{"v4"}, s.listPinned())
 }
 
+func TestNewProcessJoinsItsRackOnlyInAPinnedReleaseWithoutAPlan(t *testing.T) {
+	for name, test := range map[string]struct {
+		past, predecessor record.PastRollout
+		rackFraction      float64
+		expected          []string
+	}{
+		"pinned":         {record.PastRollout{HadNoPlan: true}, record.PastRollout{}, 0.5, []string{"v3"}},
+		"no rack peer":   {record.PastRollout{HadNoPlan: true}, record.PastRollout{}, -1, nil},
+		"plan":           {record.PastRollout{}, record.PastRollout{}, 0.5, nil},
+		"failed":         {record.PastRollout{HadNoPlan: true, Outcome: record.OutcomeFailed}, record.PastRollout{}, 0.5, nil},
+		"one urgent fix": {record.PastRollout{HadNoPlan: true}, record.PastRollout{Outcome: record.OutcomeSucceeded}, 0.5, nil},
+	} {
+		s := newTestServer(3)
+		rollouts := s.input.Channel.PastRollouts
+		test.past.Release, test.predecessor.Release = rollouts[0].Release, rollouts[1].Release
+		s.backlog, rollouts[0], rollouts[1] = Backlog{}, test.past, test.predecessor
+		require.Empty(t, s.listPinned(), name)
+		s.downloads["v3"] = Download{RackFraction: test.rackFraction}
+		require.Equal(t, test.expected, s.listPinned(), name)
+	}
+}
+
 func TestCompleteReleaseReplacesOneThatWaitsButNoRunningActivation(t *testing.T) {
 	s := newTestServer(3)
 	s.downloads["v3"], s.downloads["v4"], s.input.AttemptPosition = Download{IsComplete: true}, Download{IsComplete: true}, toPosition(3)

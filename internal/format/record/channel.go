@@ -139,7 +139,7 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 		message.EarlierCanaries = append(message.EarlierCanaries, &recordpb.EarlierCanary{Release: EncodeRelease(&canary.Release), Selectors: encodeSelectors(canary.Selectors)})
 	}
 	for _, rollout := range channel.PastRollouts {
-		message.PastRollouts = append(message.PastRollouts, &recordpb.PastRollout{Release: EncodeRelease(&rollout.Release), Outcome: rollout.Outcome, IsGood: rollout.IsGood})
+		message.PastRollouts = append(message.PastRollouts, &recordpb.PastRollout{Release: EncodeRelease(&rollout.Release), Outcome: rollout.Outcome, IsGood: rollout.IsGood, HadNoPlan: rollout.HadNoPlan})
 	}
 	for _, retry := range channel.EarlierHookRetries {
 		message.EarlierHookRetries = append(message.EarlierHookRetries, &recordpb.HookRetry{Position: EncodePosition(retry.Position), Server: retry.Server})
@@ -190,7 +190,7 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 	}
 	for _, rollout := range message.GetPastRollouts() {
 		if release := decodeRelease(rollout.GetRelease()); release != nil {
-			channel.PastRollouts = append(channel.PastRollouts, PastRollout{Release: *release, Outcome: rollout.GetOutcome(), IsGood: rollout.GetIsGood()})
+			channel.PastRollouts = append(channel.PastRollouts, PastRollout{Release: *release, Outcome: rollout.GetOutcome(), IsGood: rollout.GetIsGood(), HadNoPlan: rollout.GetHadNoPlan()})
 		}
 	}
 	for _, retry := range message.GetEarlierHookRetries() {

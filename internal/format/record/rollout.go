@@ -19,10 +19,15 @@ type PastRollout struct {
 	Outcome string
 	// IsGood is set if the release is fit as the target of a rollback.
 	IsGood bool
+	// HadNoPlan is set if the release is known to have had no plan at its replacement.
+	HadNoPlan bool
 }
 
-// OutcomeFailed is the PastRollout.Outcome of a release whose activation has failed.
-const OutcomeFailed = "activation_failed"
+// The values of PastRollout.Outcome for a release whose activation has failed, and for one that ran everywhere.
+const (
+	OutcomeFailed    = "activation_failed"
+	OutcomeSucceeded = "succeeded"
+)
 
 // AddPastRollout prepends past to a copy of PastRollouts. Beyond the limit, it drops the oldest that is not the last good one.
 func (c *Channel) AddPastRollout(past PastRollout) {

@@ -489,7 +489,9 @@ type PastRollout struct {
 	// The release is fit as the target of a rollback.
 	IsGood bool `protobuf:"varint,3,opt,name=is_good,json=isGood,proto3" json:"is_good,omitempty"`
 	// Since version 5, replaces release if that equals an element of Channel.recent.
-	RecentIndex   *uint32 `protobuf:"varint,4,opt,name=recent_index,json=recentIndex,proto3,oneof" json:"recent_index,omitempty"`
+	RecentIndex *uint32 `protobuf:"varint,4,opt,name=recent_index,json=recentIndex,proto3,oneof" json:"recent_index,omitempty"`
+	// The release is known to have had no plan at its replacement, so any server may still finish it.
+	HadNoPlan     bool `protobuf:"varint,5,opt,name=had_no_plan,json=hadNoPlan,proto3" json:"had_no_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,13 @@ func (x *PastRollout) GetRecentIndex() uint32 {
 		return *x.RecentIndex
 	}
 	return 0
+}
+
+func (x *PastRollout) GetHadNoPlan() bool {
+	if x != nil {
+		return x.HadNoPlan
+	}
+	return false
 }
 
 // HookRetry is one selector of a retry-hook command that a later one has followed.
@@ -1133,12 +1142,13 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x10is_rank_verified\x18\x06 \x01(\bR\x0eisRankVerified\"\x84\x01\n" +
 	"\rEarlierCanary\x126\n" +
 	"\arelease\x18\x01 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12;\n" +
-	"\tselectors\x18\x02 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"\xb1\x01\n" +
+	"\tselectors\x18\x02 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"\xd1\x01\n" +
 	"\vPastRollout\x126\n" +
 	"\arelease\x18\x01 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x17\n" +
 	"\ais_good\x18\x03 \x01(\bR\x06isGood\x12&\n" +
-	"\frecent_index\x18\x04 \x01(\rH\x00R\vrecentIndex\x88\x01\x01B\x0f\n" +
+	"\frecent_index\x18\x04 \x01(\rH\x00R\vrecentIndex\x88\x01\x01\x12\x1e\n" +
+	"\vhad_no_plan\x18\x05 \x01(\bR\thadNoPlanB\x0f\n" +
 	"\r_recent_index\"^\n" +
 	"\tHookRetry\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
