@@ -23,6 +23,7 @@ A property test checks the bound for random intervals.
 
 - **One release per rack.** Servers finish some milliseconds apart, so a commit between them would split the rack, and halve both rates. A server joins the release that is furthest along on its neighbors.
   During a download it changes only to an earlier release: a slow port that followed the furthest download would starve again.
+  A new agent first took the newest release, since it could not know whether a replaced one had had a plan. The record now says so.
 - **Origins.** "Keep what peers have read lately" needs no protocol, but a slow rack of another site reads from its own site until that deletes the release.
   Leases from every server cost a connection each. So the origin asks the trackers once a second whether a server still downloads it.
   An open replica cannot be evicted, and would make `publish` fail on a small disk, so the release is served closed, as cache, with its delta coders.
@@ -41,11 +42,15 @@ Measured once each, with 25 MB, 50 Mbit uplinks (a floor of 4 s, a transfer of 4
 | 25 light fine-tunes, 0.2 floors apart | Nothing until the end | 0.55 | 23 of 25 were activated, as deltas |
 | 30 releases, 0.3 floors apart; racks of four, one hook of 0.5 s at a time | | 2.25 to 2.65 | Two transfers and the rack's hooks |
 | The same without hooks; an empty server joins after 7 s | | 2.67 in its rack for one round, then 2.19 | 2.5 |
+| The same, once that server joins its rack's release (load average 250) | | 2.25; the new server is active 3.4 s after its start | 2.1 |
 | `operations/release-stream`: 3 sites, one rack at half rate | | 2.41 in the others | |
 
 Each uplink carried 1.04 to 1.07 copies for each activation, besides the one overtaken download.
 
 ## Costs
 
-A second urgent fix waits for the first, and for its hook. A server that starts during a stream knows only the newest release, since the record does not say whether a replaced one had a plan.
-Its rack therefore carries two releases until its next activation.
+A second urgent fix waits for the first, and for its hook.
+The first activation of a stream takes up to two transfers, because of the overtaken one: 15.2 s with a floor of 8 s in the review's case, and then one every 8.6 s. Its 11 replaced commands still end as `superseded`.
+
+A rack can carry two releases for one round in two cases, neither of which was measured. A server starts when its rack's release has left the record's past rollouts.
+Or a commit falls between two servers' activations of the newest release, so that only one of them pins it.

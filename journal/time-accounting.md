@@ -47,3 +47,8 @@ Measured once each in the lab, with 16 servers in 4 racks, 50 Mbit uplinks and 5
 | 2% loss at 40 ms between the sites | The same for the remote racks, by 1.9 to 2.4 s. No node counts retransmissions, so loss is not named. |
 
 `TestBottleneck` no longer infers `local_copy` from byte counts; `TestMeasuredActivityLimitsARollout` replaces that case. `TestOnlyALinkWithOtherTrafficIsYielding` now requires that one burst is no evidence.
+
+## Cost
+
+In three alternating runs of the fleet above, an agent used 0.81, 0.87 and 0.69 CPU seconds without the samples, and 0.84, 0.76 and 0.81 with them. The rollouts took 10.0, 10.1 and 9.8 s, against 10.9, 13.2 and 9.2 s.
+The load average was up to 250, so these runs resolve no difference. The trackers' cost at 10,000 servers was not measured.
