@@ -28,7 +28,7 @@
 | **That, or a queue of three times our own, for 60% of 3 s** | Not blamed | Not repeated | 14 of 22 s | 5.8 of 16 s |
 
 The hosts' load differed between these runs (averages of 75 to 370 on 32 cores), and the first had the highest. Steady traffic on a link that was never seen idle looks like a slower link, and counts as `network`.
-On an idle path with 20 ms of jitter, the last rule blamed other traffic for 0.6 of 20 s, with flow control that still yielded to jitter.
+On an idle path with 20 ms of jitter, the last rule blamed other traffic for 0.6 of 20 s, with the earlier flow control, and for none of 14.8 s once pieces were spread over connections.
 
 ## Checks against a known cause
 
