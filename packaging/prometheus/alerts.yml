@@ -99,7 +99,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A server has failed its hook or its health check, or went silent during its activation. rackswarm status names it.
+          summary: A server has failed its hook or its health check, or has crashed during a rollout. rackswarm status names it.
 
       - alert: RackswarmChannelStalled
         expr: |

@@ -194,7 +194,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
-              summary: A server has failed its hook or its health check, or went silent during its activation. rackswarm status names it.
+              summary: A server has failed its hook or its health check, or has crashed during a rollout. rackswarm status names it.
       - eval_time: 20m
         alertname: RackswarmChannelStalled
 

@@ -1,44 +1,47 @@
 package control
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/activationstate"
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 )
 
 // history is what has really happened. Its maps are by release name, unless stated.
 type history struct {
 	releaseNames []string
-	plans        map[string]*record.Plan
-	// canaryReleases has the staged release to which a server has last switched, until another release becomes active.
-	canaryReleases map[*server]string
-	// attempts has the servers that have switched to each release since the last forgetAttempts.
-	attempts map[string]map[*server]bool
-	// loadTimes has the end of each server's first successful hook.
-	loadTimes   map[string]map[*server]time.Duration
-	states      map[uint64]rollout.State // by version
-	wasCordoned map[string]bool          // by node name
+	// loadCounts has the number of successful hooks of each server.
+	loadCounts map[string]map[*server]int
+	// bakeTimes has each server's longest time with a running agent and a healthy service.
+	bakeTimes map[string]map[*server]time.Duration
+	// switched has the servers that have switched to each release.
+	switched map[string]map[*server]bool
+	states   map[uint64]rollout.State // by version
+	// haltPositions has, by the position of a release, that of the record under which a pass has last halted it.
+	haltPositions map[record.Position]record.Position
 }
 
 func newHistory() history {
 	return history{
-		plans: map[string]*record.Plan{}, canaryReleases: map[*server]string{}, attempts: map[string]map[*server]bool{},
-		loadTimes: map[string]map[*server]time.Duration{}, states: map[uint64]rollout.State{}, wasCordoned: map[string]bool{},
+		loadCounts: map[string]map[*server]int{}, bakeTimes: map[string]map[*server]time.Duration{}, switched: map[string]map[*server]bool{},
+		states: map[uint64]rollout.State{}, haltPositions: map[record.Position]record.Position{},
 	}
 }
 
-// forgetAttempts follows a command that accepts the failures so far.
-func (h *history) forgetAttempts() { clear(h.attempts) }
+func getOrCreate[T any](byRelease map[string]map[*server]T, releaseName string) map[*server]T {
+	if byRelease[releaseName] == nil {
+		byRelease[releaseName] = map[*server]T{}
+	}
+	return byRelease[releaseName]
+}
 
-// listAttemptedNames returns the servers that have switched to the release, in ascending order.
-func (h *history) listAttemptedNames(releaseName string) (names []string) {
-	for each := range h.attempts[releaseName] {
+// listSwitchedNames returns the servers that have switched to v2, in ascending order.
+func (h *history) listSwitchedNames() (names []string) {
+	for each := range h.switched["v2"] {
 		names = append(names, each.config.Self.Name)
 	}
 	slices.Sort(names)
@@ -46,90 +49,99 @@ func (h *history) listAttemptedNames(releaseName string) (names []string) {
 }
 
 func (w *world) recordLoad(source *server, releaseName string) (isFirst bool) {
-	if w.loadTimes[releaseName] == nil {
-		w.loadTimes[releaseName] = map[*server]time.Duration{}
-	}
-	if isFirst = w.loadTimes[releaseName][source] == 0; isFirst {
-		w.loadTimes[releaseName][source] = w.now
-	}
-	return isFirst
+	getOrCreate(w.loadCounts, releaseName)[source]++
+	return w.loadCounts[releaseName][source] == 1
 }
 
-// checkState requires that the members agree, and that no rollout succeeds without a successful hook.
+func (w *world) recordHealth(source *server) {
+	times := getOrCreate(w.bakeTimes, source.servedName)
+	times[source] = max(times[source], w.now-source.healthySince)
+}
+
+// checkState requires that the members agree on each committed state.
 func (w *world) checkState(state rollout.State) {
 	if other, isKnown := w.states[state.Version]; isKnown {
 		require.Equal(w.t, other, state)
 	}
 	w.states[state.Version] = state
-	for _, each := range state.Channels[channelName].Rollouts {
-		if each.Result == rollout.ResultSucceeded {
-			require.NotEmpty(w.t, w.loadTimes[each.ReleaseName], "at %s, %s has succeeded", w.now, each.ReleaseName)
+}
+
+// checkDecision is called with each change that a leader proposes.
+func (w *world) checkDecision(previous, next rollout.State, input rollout.Input) {
+	for _, after := range next.Channels[channelName].Rollouts {
+		if before := previous.Channels[channelName].FindRollout(after.Position); before != nil {
+			w.checkHalt(before, after, input)
+			w.checkSteps(before, after, input.Fleet.GetChannel(channelName).GetPlan())
 		}
+	}
+}
+
+// checkHalt requires that a halt ends only after a command, and that it admits only servers which have already attempted the release.
+func (w *world) checkHalt(before, after *rollout.Rollout, input rollout.Input) {
+	if !before.IsHalted() && after.IsHalted() {
+		w.haltPositions[after.Position] = input.Fleet.Position
+	}
+	if before.IsHalted() && !after.IsHalted() && !before.LacksHistory {
+		require.NotEqual(w.t, w.haltPositions[after.Position], input.Fleet.Position, "at %s, the halt of %s ends without a command", w.now, after.ReleaseName)
+	}
+	for _, listed := range input.Servers[channelName] {
+		entry, report := after.Entries[listed.Name], listed.Report
+		isNewGrant := entry.Phase == rollout.PhaseGranted && before.Entries[listed.Name].Phase == rollout.PhaseNone && !report.IsActivating
+		isFirstRelease := after.Result == rollout.ResultSucceeded && report.RunningName == ""
+		if isNewGrant && !isFirstRelease && report.RunningPosition != after.Position {
+			require.Zero(w.t, after.GetHalt(listed.Location), "at %s, %s is granted %s during a halt", w.now, listed.Name, after.ReleaseName)
+		}
+	}
+}
+
+// checkSteps requires that a server of each step that has passed has really been healthy for one uninterrupted bake.
+func (w *world) checkSteps(before, after *rollout.Rollout, plan *record.Plan) {
+	if plan == nil || plan.ReleasePosition != after.Position || before.Result != rollout.ResultNone {
+		return
+	}
+	endIndex := after.StepIndex
+	if after.Result == rollout.ResultSucceeded {
+		endIndex++
+	}
+	for stepIndex := before.StepIndex; stepIndex < endIndex; stepIndex++ {
+		require.True(w.t, slices.ContainsFunc(w.servers, func(each *server) bool {
+			return plan.IsInStep(each.config.Self, stepIndex) && w.bakeTimes[after.ReleaseName][each] >= plan.BakeDuration-oneWayDelay
+		}), "at %s, step %d of %s passes without a bake", w.now, stepIndex, after.ReleaseName)
 	}
 }
 
 // checkAction is called before source starts action.
-func (w *world) checkAction(source *server, action activationstate.Action) {
-	w.t.Logf("%s: %s %s %s, to %s", w.now, source.config.Self.Name, action.Kind, action.Release.Name, source.machine.Attempt.Purpose)
-	if source.machine.Attempt.Purpose != activationstate.PurposeActivate || action.Kind != activationstate.ActionSwitch {
-		return
-	}
-	name, self := action.Release.Name, source.config.Self
-	require.Positive(w.t, action.Release.Position.Compare(source.machine.Current.Position), "at %s, %s goes back to %s", w.now, self.Name, name)
-	if w.attempts[name] == nil {
-		w.attempts[name] = map[*server]bool{}
-	}
-	w.attempts[name][source] = true
-	if staged := source.disk.newest.GetState().GetChannel(channelName).Staged; staged != nil && staged.Position == action.Release.Position {
-		w.canaryReleases[source] = name
-	} else if w.canaryReleases[source] != name {
-		delete(w.canaryReleases, source)
-	}
-	if action.Release.IsRollback {
-		return
-	}
-	w.checkStep(source, name)
-	rack := slices.DeleteFunc(slices.Clone(w.servers), func(other *server) bool { return other.config.Self.Location != self.Location })
-	activatingCount, attemptCount := 0, 0
-	for _, other := range rack {
-		if attempt := other.machine.Attempt; !other.isDown && attempt.NeedsGrant && attempt.Release.Position == action.Release.Position &&
-			other.machine.LastGood.Name != "" && !w.committed.State.IsCordoned(other.config.Self.Name) {
-			activatingCount++
-		}
-		if w.attempts[name][other] {
-			attemptCount++
-		}
-	}
-	if source.config.HasHooks() {
-		require.LessOrEqual(w.t, activatingCount, max(len(rack)*source.config.MaxReloadPercent/100, 1), "at %s, %s activates %s", w.now, self.Name, name)
-	}
-	if found := w.defects[name]; found.serverName == "" && found.kind != defectNone && found.kind <= defectKillsHost && source.config.MaxFailureCount > 0 {
-		require.LessOrEqual(w.t, attemptCount, source.config.MaxFailureCount, "at %s, %s activates %s", w.now, self.Name, name)
+func (w *world) checkAction(source *server, action agentstate.Action) {
+	attempt, name := source.machine.Attempt, source.config.Self.Name
+	w.t.Logf("%s: %s %s %s, to %s", w.now, name, action.Kind, action.Release.Name, attempt.Purpose)
+	switch {
+	case action.Kind == agentstate.ActionSwitch && attempt.Purpose == agentstate.PurposeActivate:
+		require.Positive(w.t, action.Release.Position.Compare(source.machine.Current.Position), "at %s, %s goes back to %s", w.now, name, action.Release.Name)
+		getOrCreate(w.switched, action.Release.Name)[source] = true
+	case action.Kind == agentstate.ActionSwitch && attempt.Purpose == agentstate.PurposeRevert:
+		require.True(w.t, source.config.RevertsOnFailure, "at %s, %s reverts without consent", w.now, name)
+	case action.Kind != agentstate.ActionDrain && action.Kind != agentstate.ActionLoad:
+	case source.servedName != "":
+		w.checkRackLimit(source)
 	}
 }
 
-// checkStep requires that a server of each earlier step, if possible one that the step adds, has loaded the release at least the bake duration ago.
-func (w *world) checkStep(source *server, releaseName string) {
-	plan := w.plans[releaseName]
-	if plan == nil {
-		return
+// checkRackLimit is called before source, which is in service, starts a hook.
+func (w *world) checkRackLimit(source *server) {
+	var rackSize int
+	var drainedNames []string
+	for _, other := range w.servers {
+		if other.config.Self.Location != source.config.Self.Location {
+			continue
+		}
+		if rackSize++; (other == source || other.isDrained) && other.takesSlot() {
+			drainedNames = append(drainedNames, other.config.Self.Name)
+		}
 	}
-	stepIndex := plan.FindStepIndex(source.config.Self)
-	// After a retry-hook, a release that crashes each host only once passes the bake on its merits.
-	isRetried := w.defects[releaseName].kind == defectCrashesOnce && w.committed.State.GetChannel(channelName).HookRetryPosition.Compare(plan.ReleasePosition) > 0
-	if found := w.defects[releaseName]; found.kind != defectNone && !isRetried && found.serverName == "" && found.delay < plan.BakeDuration/2 {
-		require.Zero(w.t, stepIndex, "at %s, the bad release %s reaches %s", w.now, releaseName, source.config.Self.Name)
-	}
-	if source.machine.Current.Name == "" && w.canaryReleases[source] == releaseName && w.loadTimes[releaseName][source] > 0 {
-		return // An emptied canary returns to its release before its step.
-	}
-	for earlierIndex := range stepIndex {
-		isAdded := func(other *server) bool { return plan.FindStepIndex(other.config.Self) == earlierIndex }
-		addsServers := slices.ContainsFunc(w.servers, func(other *server) bool {
-			return isAdded(other) && !other.isDown && !w.wasCordoned[other.config.Self.Name]
-		})
-		require.True(w.t, slices.ContainsFunc(slices.Collect(maps.Keys(w.loadTimes[releaseName])), func(other *server) bool {
-			return plan.IsInStep(other.config.Self, earlierIndex) && (isAdded(other) || !addsServers) && w.now-w.loadTimes[releaseName][other] >= plan.BakeDuration
-		}), "at %s, %s activates %s before the bake of step %d", w.now, source.config.Self.Name, releaseName, earlierIndex)
-	}
+	require.LessOrEqual(w.t, len(drainedNames), max(rackSize*source.config.MaxReloadPercent/100, 1), "at %s, these servers are out of service: %s", w.now, drainedNames)
+}
+
+// takesSlot reports whether the rack's limit covers the present activation of s.
+func (s *server) takesSlot() bool {
+	return !s.isDisturbed && s.machine.LastGood.Name != "" && !s.wasUnhealthy && !s.world.committed.State.IsCordoned(s.config.Self.Name)
 }

@@ -3,13 +3,12 @@ package control
 import (
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -55,6 +54,9 @@ func (w *world) requireCommit(action record.Action, command func(*edit)) {
 }
 
 func (w *world) newRelease(next *edit, name string) *record.Release {
+	for _, each := range w.servers {
+		each.isDisturbed = each.isDisturbed && (each.isDrained || each.isDown || each.side != 0 || each.pausedUntil > w.now || next.fleet.IsCordoned(each.config.Self.Name))
+	}
 	if !slices.Contains(w.releaseNames, name) {
 		w.releaseNames = append(w.releaseNames, name)
 	}
@@ -67,7 +69,6 @@ func (w *world) replaceActive(next *edit, release *record.Release) {
 		isWithdrawn := release.IsRollback && release.Name != replaced.Name
 		next.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: observed != nil && observed.Result == rollout.ResultSucceeded && !isWithdrawn})
 	}
-	maps.DeleteFunc(w.canaryReleases, func(_ *server, name string) bool { return name != release.Name })
 	next.Active, next.Plan, next.Staged, next.Canaries = release, nil, nil, nil
 }
 
@@ -87,7 +88,7 @@ func (w *world) deployRelease(name string, plan record.Plan) func(*edit) {
 	return func(next *edit) {
 		w.publishRelease(name)(next)
 		plan.ReleasePosition, plan.Fallback = next.fleet.Position, rollout.GetFallback(next.Channel)
-		next.Plan, w.plans[name] = &plan, &plan
+		next.Plan = &plan
 	}
 }
 
@@ -101,10 +102,7 @@ func (w *world) promoteStaged(next *edit) {
 	}
 }
 
-func (w *world) clearHalt(next *edit) {
-	next.HaltClearedPosition = next.fleet.Position
-	w.forgetAttempts()
-}
+func clearHalt(next *edit) { next.HaltClearedPosition = next.fleet.Position }
 
 func retryHooks(next *edit) { next.HookRetryPosition = next.fleet.Position }
 
@@ -112,8 +110,7 @@ func (w *world) cordonServers(names ...string) func(*edit) {
 	return func(next *edit) {
 		next.fleet.CordonedNames = record.MergeNames(names)
 		for _, name := range names {
-			w.wasCordoned[name] = true
+			w.findServer(name).isDisturbed = true
 		}
-		w.forgetAttempts()
 	}
 }

@@ -6,43 +6,86 @@ import (
 	"testing"
 	"time"
 
-	"rackswarm/internal/core/activationstate"
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/format/record"
 )
 
 var seedCount = flag.Uint64("seeds", 24, "number of random histories")
 
-func TestRandomFaultsKeepTheInvariants(t *testing.T) {
+// quiescenceTime exceeds the duration of every fault.
+const quiescenceTime = 3 * time.Minute
+
+func runSeeds(t *testing.T, run func(w *world)) {
+	t.Helper()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			w := newWorld(t, seed, func(config *activationstate.Config) {
-				config.RevertsOnFailure, config.HasPreActivationHook = seed%2 == 0, seed%3 == 0
-			}, 3, 8, 1)
-			w.losesTrackerDisks = w.random.IntN(2) == 0
-			for round := range 6 {
-				trackerBackups, serverBackups := w.backUpTrackers(), []serverDisk{}
-				for _, each := range w.servers {
-					serverBackups = append(serverBackups, each.disk)
-				}
-				name := fmt.Sprint("release-", round)
-				w.defects[name] = defect{kind: defectKind(max(w.random.IntN(8)-2, 0)), delay: w.drawDuration(15 * time.Second)}
-				w.t.Logf("%s: %s has %+v; trackers lose disks: %t", w.now, name, w.defects[name], w.losesTrackerDisks)
-				w.startRandomRollout(name)
-				for range 8 {
-					w.runFor(w.drawDuration(20 * time.Second))
-					w.injectRandomFault(trackerBackups, serverBackups)
-				}
-			}
-			w.runFor(quiescenceTime)
-			clear(w.defects)
-			for _, each := range w.servers {
-				each.startProcess()
-			}
-			w.runFor(quiescenceTime)
-			w.requireCommit(record.ActionPublish, w.publishRelease("last"))
-			w.requireSuccess("last")
+			run(newWorld(t, seed, func(config *agentstate.Config) {
+				config.RevertsOnFailure, config.HasPreActivationHook = seed%2 == 0, seed%3 != 0
+			}, 3, 8, 1))
 		})
 	}
+}
+
+func TestRandomFaultsKeepTheInvariants(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		for round := range 6 {
+			var backups []serverDisk
+			for _, each := range w.servers {
+				backups = append(backups, each.disk)
+			}
+			name := fmt.Sprint("release-", round)
+			w.defects[name] = defect{kind: defectKind(max(w.random.IntN(9)-3, 0)), delay: w.drawDuration(15 * time.Second)}
+			w.t.Logf("%s: %s has %+v", w.now, name, w.defects[name])
+			w.startRandomRollout(name)
+			for range 8 {
+				w.runFor(w.drawDuration(20 * time.Second))
+				if w.random.IntN(2) == 0 {
+					w.injectHarmlessFault()
+				} else {
+					w.injectOtherEvent(backups)
+				}
+			}
+		}
+		w.runFor(quiescenceTime)
+		clear(w.defects)
+		for _, each := range w.servers {
+			each.startProcess()
+		}
+		w.requireCommit(record.ActionUncordon, w.cordonServers())
+		w.runFor(quiescenceTime)
+		w.requireCommit(record.ActionPublish, w.publishRelease("last"))
+		w.requireSuccess("last")
+	})
+}
+
+func TestHarmlessFaultsFailNoGoodPlan(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newPlan(true)))
+		for range 12 {
+			w.runFor(w.drawDuration(20 * time.Second))
+			w.injectHarmlessFault()
+		}
+		w.runFor(quiescenceTime)
+		w.requireSuccess("v2")
+		require.Empty(w.t, w.listFailedNames())
+	})
+}
+
+func TestBadReleasePassesNoStepUnderHarmlessFaults(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		w.defects["v2"] = defect{kind: defectFailsHook + defectKind(w.random.IntN(int(defectDegrades))), delay: w.drawDuration(bakeDuration / 2)}
+		w.requireCommit(record.ActionDeploy, w.deployRelease("v2", newPlan(false)))
+		for range 12 {
+			w.runFor(w.drawDuration(20 * time.Second))
+			w.injectHarmlessFault()
+		}
+		w.runFor(quiescenceTime)
+		if w.defects["v2"].kind != defectCrashesOnce { // A stopped agent may hide that one crash, after which the release is good.
+			require.Equal(w.t, []string{canaryName}, w.listSwitchedNames())
+		}
+	})
 }
 
 func (w *world) startRandomRollout(name string) {
@@ -60,44 +103,73 @@ func (w *world) startRandomRollout(name string) {
 	}
 }
 
-// injectRandomFault ends within quiescenceTime. Trackers lose their disks in some histories and servers
-// in the others, since a failure that both have lost has left no evidence.
-func (w *world) injectRandomFault(trackerBackups []trackerDisk, serverBackups []serverDisk) {
-	serverIndex, duration := w.random.IntN(len(w.servers)), w.drawDuration(90*time.Second)
-	victim, member := w.servers[serverIndex], w.trackers[w.random.IntN(len(w.trackers))]
-	kind := w.random.IntN(10)
+// injectHarmlessFault costs only time, and ends within quiescenceTime.
+func (w *world) injectHarmlessFault() {
+	duration, kind := w.drawDuration(90*time.Second), w.random.IntN(6)
+	victim, member := w.servers[w.random.IntN(len(w.servers))], w.trackers[w.random.IntN(len(w.trackers))]
 	w.t.Logf("%s: fault %d of %s or %s, for %s", w.now, kind, victim.config.Self.Name, member.address, duration)
-	switch kind {
-	case 0, 1:
+	switch {
+	case kind <= 1 && !victim.isDown:
 		[]func(){victim.killProcess, victim.stopProcess}[kind]()
 		w.schedule(duration, victim.startProcess)
-	case 2:
+	case kind == 2:
 		member.isDown = true
 		w.schedule(duration, member.startProcess)
-	case 3:
-		victim.pausedUntil, member.pausedUntil = w.now+duration, w.now+duration/3
-	case 4:
-		hosts := []*host{&member.host}
-		for _, other := range w.servers {
-			if other.config.Self.Location == victim.config.Self.Location {
-				hosts = append(hosts, &other.host)
-			}
-		}
-		for _, isolated := range hosts {
-			isolated.side = 1
-			w.schedule(duration, func() { isolated.side = 0 })
-		}
-	case 5:
-		w.restartTrackers(w.backUpTrackers())
-	case 6:
+	case kind == 3:
+		victim.pausedUntil, victim.isDisturbed, member.pausedUntil = w.now+duration, true, w.now+duration/3
+	case kind == 4:
+		w.isolateRack(victim.config.Self.Rack, duration, &member.host)
+	case kind == 5:
+		w.restartTrackers(false)
+	}
+}
+
+// injectOtherEvent is a command, a crash or the loss of disks. It ends within quiescenceTime.
+func (w *world) injectOtherEvent(backups []serverDisk) {
+	serverIndex, kind := w.random.IntN(len(w.servers)), w.random.IntN(9)
+	victim := w.servers[serverIndex]
+	w.t.Logf("%s: event %d of %s", w.now, kind, victim.config.Self.Name)
+	switch kind {
+	case 0:
 		w.commitRecord(record.ActionRetryHook, retryHooks)
-	case 7, 8:
-		if w.losesTrackerDisks {
-			w.restartTrackers([][]trackerDisk{trackerBackups, make([]trackerDisk, len(w.trackers))}[kind-7])
-			return
-		}
+	case 1:
+		w.commitRecord(record.ActionClearHalt, clearHalt)
+	case 2:
+		w.commitRecord(record.ActionCordon, w.cordonServers(victim.config.Self.Name))
+	case 3:
+		w.commitRecord(record.ActionUncordon, w.cordonServers())
+	case 4:
+		victim.rebootHost()
+	case 5:
+		victim.stopProcess()
+		victim.rebootHost()
+	case 6:
+		w.restartTrackers(true)
+	default:
 		victim.killProcess()
-		victim.disk, victim.isRestored = []serverDisk{serverBackups[serverIndex], {}}[kind-7], kind == 7
+		victim.disk = []serverDisk{backups[serverIndex], {}}[kind-7]
 		victim.startProcess()
+	}
+}
+
+// isolateRack cuts the servers of rack and others off from every other host.
+func (w *world) isolateRack(rack string, duration time.Duration, others ...*host) {
+	for _, each := range w.servers {
+		if each.config.Self.Rack == rack {
+			others, each.isDisturbed = append(others, &each.host), true
+		}
+	}
+	for _, isolated := range others {
+		isolated.side = 1
+		w.schedule(duration, func() { isolated.side = 0 })
+	}
+}
+
+func (w *world) restartTrackers(losesDisks bool) {
+	for _, member := range w.trackers {
+		if losesDisks {
+			member.disk = trackerDisk{}
+		}
+		member.startProcess()
 	}
 }

@@ -5,9 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"rackswarm/internal/core/activationstate"
-	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -15,6 +14,7 @@ import (
 const (
 	maxActionDuration = 2 * time.Second
 	maxDownloadTime   = 3 * time.Second
+	serviceStartTime  = 25 * time.Second
 	rebootTime        = 20 * time.Second
 )
 
@@ -36,26 +36,17 @@ const (
 	defectKillsHost   // during the hook, permanently
 	defectCrashesOnce // after the hook; the host reboots
 	defectDegrades    // after the hook; the service stops answering
-	defectStopsAgent  // during the hook, by SIGTERM
 )
 
 type server struct {
 	host
 
-	world                  *world
-	config                 activationstate.Config
-	isEphemeral, isRemoved bool
-	// removalCause is that of isRemoved. joinPosition is that of the newest record at the first start.
-	removalCause membership.RemovalCause
-	joinPosition record.Position
-	joinedAt     time.Duration
-	// removalPosition is as in rollout.Server.
-	removalPosition record.Position
-	expireAfter     time.Duration // 0 never expires
-	disk            serverDisk
-	isRestored      bool
+	world       *world
+	config      agentstate.Config
+	isEphemeral bool
+	disk        serverDisk
 
-	machine     activationstate.Machine
+	machine     agentstate.Machine
 	isCaughtUp  bool
 	assignments [3]receivedAssignment // by tracker
 	verifiedAt  map[manifest.Digest]time.Duration
@@ -63,12 +54,22 @@ type server struct {
 	actionCount int
 
 	// servedName is the release with which the service answers, or is empty.
-	servedName  string
-	servedSince time.Duration
+	servedName string
+	// healthySince is the later of the service's start and the agent's.
+	healthySince time.Duration
+	// serviceStartsAt ends the time in which the service loads after a boot.
+	serviceStartsAt time.Duration
+	// isDrained is set from the start of a hook until the end of an activation hook.
+	isDrained bool
+	// isDisturbed is set from a fault or a cordon, of which the controller may lack the result, until the next release.
+	isDisturbed bool
+	// wasUnhealthy is set if the service was already down at the start of that hook.
+	wasUnhealthy   bool
+	recordPosition record.Position
 }
 
 type serverDisk struct {
-	state    activationstate.State
+	state    agentstate.State
 	linkedID manifest.Digest
 	newest   *record.Record
 }
@@ -81,13 +82,14 @@ type receivedAssignment struct {
 }
 
 func (s *server) startProcess() {
-	s.isDown, s.isRemoved, s.pausedUntil, s.startCount = false, false, 0, s.startCount+1
-	s.machine, s.isRestored = activationstate.Start(s.config, s.disk.state, s.disk.linkedID, s.isRestored), false
+	s.isDown, s.pausedUntil, s.startCount, s.healthySince, s.config.ProcessID = false, 0, s.startCount+1, s.world.now, s.world.random.Uint64()
+	s.machine = agentstate.Start(s.config, s.disk.state, s.disk.linkedID)
 	s.isCaughtUp, s.assignments, s.verifiedAt = false, [3]receivedAssignment{}, map[manifest.Digest]time.Duration{}
 	s.reconcile()
 	s.world.repeatOn(&s.host, 900*time.Millisecond+s.world.drawDuration(200*time.Millisecond), func() {
 		if s.machine.NeedsHealthChecks() {
-			s.machine.ApplyHealthCheck(map[bool]string{true: "connection refused"}[s.servedName == ""])
+			isLoading := s.world.now < s.serviceStartsAt
+			s.machine.ApplyHealthCheck(agentstate.CheckResult{FailureCause: map[bool]string{true: "connection refused"}[s.servedName == "" || isLoading], IsLoading: isLoading})
 		}
 		if s.reconcile(); !s.isDown {
 			s.sendReport(session{isOpen: true})
@@ -99,24 +101,29 @@ func (s *server) startProcess() {
 func (s *server) killProcess() {
 	if !s.isDown {
 		s.sendReport(session{})
-		s.isDown = true
+		s.isDown, s.isDisturbed = true, true
 	}
 }
 
 func (s *server) stopProcess() {
-	if s.isDown {
-		return
+	if !s.isDown {
+		s.sendReport(session{hasDeparted: true})
+		s.isDown, s.isDisturbed = true, true
 	}
-	if s.machine.Attempt != (activationstate.Attempt{}) {
-		s.machine.FinishAction(activationstate.Result{IsCancelled: true})
-	}
-	s.machine.Stop()
-	s.sendReport(session{hasDeparted: true})
-	s.disk.state, s.isDown, s.isRemoved, s.removalCause = s.machine.State, true, s.isEphemeral, membership.RemovalDeparted
+}
+
+// rebootHost starts the service and the agent after rebootTime. Without an earlier stopProcess, it is a crash.
+func (s *server) rebootHost() {
+	s.isDown, s.isDisturbed, s.config.BootID = true, true, s.config.BootID+1
+	s.world.schedule(rebootTime, func() {
+		s.serviceStartsAt = s.world.now + serviceStartTime
+		s.startProcess()
+		s.healthySince = s.serviceStartsAt
+	})
 }
 
 func (s *server) sendReport(sent session) {
-	sent.report, sent.startCount = s.report, s.startCount
+	sent.report, sent.recordPosition, sent.startCount = s.report, s.recordPosition, s.startCount
 	for _, receiver := range s.world.trackers {
 		s.world.sendPacket(&s.host, &receiver.host, func() { receiver.receiveReport(s, sent) })
 	}
@@ -131,8 +138,8 @@ func (s *server) receiveAssignment(trackerIndex int, newest *record.Record, rece
 	}
 }
 
-func (s *server) readInputs() activationstate.Inputs {
-	inputs, newest := activationstate.Inputs{Fleet: s.disk.newest.GetState(), IsCaughtUp: s.isCaughtUp}, receivedAssignment{}
+func (s *server) readInputs() agentstate.Inputs {
+	inputs, newest := agentstate.Inputs{Fleet: s.disk.newest.GetState(), IsCaughtUp: s.isCaughtUp}, receivedAssignment{}
 	for _, candidate := range s.assignments {
 		if candidate.version > newest.version && s.world.now-candidate.receivedAt < sessionTimeout {
 			newest = candidate
@@ -154,48 +161,49 @@ func (s *server) readInputs() activationstate.Inputs {
 func (s *server) reconcile() {
 	inputs := s.readInputs()
 	action := s.machine.Decide(inputs)
-	s.disk.state = s.machine.State
+	s.disk.state, s.recordPosition = s.machine.State, inputs.Fleet.Position
+	s.world.recordHealth(s)
 	encoded := s.machine.Evaluate(inputs).GetReport()
 	if report := encoded.ToControllerReport(); report != s.report {
 		s.report = report
 		s.sendReport(session{isOpen: true})
 	}
-	if action.Kind != activationstate.ActionNone {
+	if action.Kind != agentstate.ActionNone {
 		s.startAction(action)
 	}
 }
 
-func (s *server) startAction(action activationstate.Action) {
+func (s *server) startAction(action agentstate.Action) {
 	s.actionCount++
+	if !s.isDrained {
+		s.wasUnhealthy = s.servedName == ""
+	}
 	s.world.checkAction(s, action)
-	actionCount, result := s.actionCount, activationstate.Result{IsCancelled: action.Kind == activationstate.ActionCancel}
+	actionCount, result := s.actionCount, agentstate.Result{IsCancelled: action.Kind == agentstate.ActionCancel}
 	duration, own := time.Millisecond, defect{}
 	switch action.Kind {
-	case activationstate.ActionSwitch:
+	case agentstate.ActionSwitch:
 		if s.disk.linkedID = action.Release.GetID(); !s.config.HasHooks() {
 			s.startService(action.Release.Name, defect{})
 		}
 		s.machine.FinishAction(result)
 		s.reconcile()
 		return
-	case activationstate.ActionDrain:
-		s.servedName, duration = "", s.world.drawDuration(maxActionDuration)
-	case activationstate.ActionLoad:
-		s.servedName, duration, own = "", s.world.drawDuration(maxActionDuration), s.findDefect(action.Release.Name)
+	case agentstate.ActionDrain:
+		s.servedName, s.isDrained, duration = "", true, s.world.drawDuration(maxActionDuration)
+	case agentstate.ActionLoad:
+		s.servedName, s.isDrained, duration, own = "", true, s.world.drawDuration(maxActionDuration), s.findDefect(action.Release.Name)
 	}
 	s.world.scheduleOn(&s.host, duration, func() {
 		switch {
 		case s.actionCount != actionCount, own.kind == defectHangsHook:
 			return
 		case own.kind == defectKillsHost:
-			s.isDown = true
-			return
-		case own.kind == defectStopsAgent:
-			s.stopProcess()
+			s.isDown, s.isDisturbed = true, true
 			return
 		case own.kind == defectFailsHook:
-			result.FailureCause = "exit status 1"
-		case action.Kind == activationstate.ActionLoad:
+			result.FailureCause, s.isDrained = "exit status 1", false
+		case action.Kind == agentstate.ActionLoad:
 			s.startService(action.Release.Name, own)
 		}
 		s.machine.FinishAction(result)
@@ -212,7 +220,7 @@ func (s *server) findDefect(releaseName string) defect {
 
 func (s *server) startService(releaseName string, own defect) {
 	w := s.world
-	s.servedName, s.servedSince = releaseName, w.now
+	s.servedName, s.isDrained, s.healthySince, s.serviceStartsAt = releaseName, false, w.now, 0
 	if isFirstLoad := w.recordLoad(s, releaseName); own.kind == defectNone || own.kind == defectCrashesOnce && !isFirstLoad {
 		return
 	}
@@ -222,8 +230,7 @@ func (s *server) startService(releaseName string, own defect) {
 		case own.kind == defectDegrades:
 			s.servedName = ""
 		case !s.isDown:
-			s.isDown = true
-			w.schedule(rebootTime, s.startProcess)
+			s.rebootHost()
 		}
 	})
 }

@@ -3,21 +3,16 @@ package control
 import (
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/consensus/consensuspb"
-	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
-
-// sessionTimeout is the silence after which either end drops a node stream.
-const sessionTimeout = 5 * time.Second
 
 type tracker struct {
 	host
@@ -36,17 +31,6 @@ type tracker struct {
 type trackerDisk struct {
 	state    rollout.State
 	sessions map[*server]session
-}
-
-func (d trackerDisk) clone() trackerDisk {
-	return trackerDisk{state: d.state, sessions: maps.Clone(d.sessions)}
-}
-
-type session struct {
-	report                                 rollout.Report
-	startCount                             int
-	isOpen, hasDeparted, followsCleanExit  bool
-	receivedAt, healthySince, awaitedSince time.Duration
 }
 
 // GetNewest, Accept and DetectFork implement consensus.Ledger.
@@ -105,11 +89,9 @@ func (t *tracker) runTick() {
 	view := t.replica.GetControllerView()
 	if !view.LeaderSince.IsZero() {
 		listeningTime := min(t.readClock().Sub(view.LeaderSince), t.world.now-t.runningSince)
-		input := rollout.Input{
-			Fleet: view.Newest.GetState(), Servers: map[string][]rollout.Server{channelName: t.listServers(listeningTime)},
-			ListeningTime: listeningTime, FindRemovalCause: func(name string) membership.RemovalCause { return t.world.findServer(name).removalCause },
-		}
+		input := t.buildInput(view.Newest.GetState(), listeningTime)
 		if entry := view.Log.NewEntry(input, uint64(t.readClock().UnixMicro())); entry != nil {
+			t.world.checkDecision(view.Log.State, view.Log.ApplyEntry(entry).State, input)
 			t.replica.ProposeControllerEntry(t.readClock(), view, entry)
 		}
 	}
@@ -122,6 +104,12 @@ func (t *tracker) runTick() {
 	}
 }
 
+// getCommittedView returns the state from which the tracker may send assignments, with its record. isCurrent is false without a leader.
+func (t *tracker) getCommittedView() (state rollout.State, newest *record.Record, isCurrent bool) {
+	view := t.replica.GetControllerView()
+	return t.disk.state, view.Newest, view.IsCurrent && t.disk.state.Version == view.Log.State.Version
+}
+
 func (t *tracker) pollMembers() {
 	for _, address := range t.replica.ListAddresses() {
 		callee, request, replica := t.world.findTracker(address), t.replica.NewPollRequest(address), t.replica
@@ -129,67 +117,5 @@ func (t *tracker) pollMembers() {
 			status := proto.CloneOf(callee.replica.HandlePoll(callee.readClock(), request))
 			t.world.sendPacket(&callee.host, &t.host, func() { replica.HandleStatus(t.readClock(), address, status) })
 		})
-	}
-}
-
-// listServers also expires the silent ephemeral servers.
-func (t *tracker) listServers(listeningTime time.Duration) (servers []rollout.Server) {
-	now := t.world.now
-	for _, source := range t.world.servers {
-		last, hasReport := t.disk.sessions[source]
-		silentTime := min(now-last.receivedAt, listeningTime)
-		if source.expireAfter > 0 && silentTime >= source.expireAfter && !source.isRemoved {
-			source.isRemoved, source.removalCause = true, membership.RemovalExpired
-		}
-		if !source.isRemoved {
-			source.removalPosition = record.Position{}
-		} else if source.removalPosition == (record.Position{}) {
-			source.removalPosition = t.newest.GetState().Position
-		}
-		isRetained := source.removalCause >= membership.RemovalDeparted && last.startCount > 0 && now-last.receivedAt < rollout.LossTimeout
-		var joinPosition record.Position
-		if source.joinedAt >= now-listeningTime+rollout.SilenceTimeout { // A leader knows only the joins that it has seen.
-			joinPosition = source.joinPosition
-		}
-		if !source.isRemoved || isRetained {
-			servers = append(servers, rollout.Server{
-				Member: source.config.Self, Report: last.report, HasReport: hasReport, HasDeparted: last.hasDeparted,
-				HasLeft: source.isRemoved && source.removalCause == membership.RemovalDeparted, JoinPosition: joinPosition,
-				FollowsCleanExit: last.followsCleanExit, RemovalPosition: source.removalPosition,
-				IsReachable: last.isOpen && now-last.receivedAt < sessionTimeout,
-				SilentTime:  silentTime, HealthyTime: last.receivedAt - last.healthySince, RequestTime: now - last.awaitedSince,
-			})
-		}
-	}
-	return servers
-}
-
-func (t *tracker) receiveReport(source *server, next session) {
-	last := t.disk.sessions[source]
-	next.receivedAt, next.healthySince = t.world.now, t.world.now
-	if last.startCount == next.startCount && last.report.IsHealthy() && next.report.IsHealthy() && last.report.RunningPosition == next.report.RunningPosition {
-		next.healthySince = last.healthySince
-	}
-	if next.followsCleanExit = last.hasDeparted; last.startCount == next.startCount {
-		next.followsCleanExit = last.followsCleanExit
-	}
-	if next.awaitedSince = t.world.now; last.report.AwaitedPosition == next.report.AwaitedPosition {
-		next.awaitedSince = last.awaitedSince
-	}
-	if t.disk.sessions[source] = next; next.isOpen && source.removalCause == membership.RemovalExpired {
-		source.isRemoved = false
-	}
-	t.sendAssignment(source)
-}
-
-func (t *tracker) sendAssignment(receiver *server) {
-	view, last, sent := t.replica.GetControllerView(), t.disk.sessions[receiver], receivedAssignment{}
-	if state := t.disk.state; view.IsCurrent && state.Version == view.Log.State.Version {
-		sent.version, sent.Assignment = state.Version, state.Assign(state.ApplyRollbacks(view.Newest.GetState()), channelName, receiver.config.Self, last.report)
-	} else if view.IsCurrent {
-		return // The next tick saves the state.
-	}
-	if last.isOpen && last.startCount == receiver.startCount {
-		t.world.sendPacket(&t.host, &receiver.host, func() { receiver.receiveAssignment(slices.Index(t.world.trackers, t), view.Newest, sent) })
 	}
 }

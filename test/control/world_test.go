@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/activationstate"
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -35,8 +35,6 @@ type world struct {
 	committed *record.Record
 	defects   map[string]defect // by release name
 
-	losesTrackerDisks bool
-
 	history
 }
 
@@ -54,7 +52,7 @@ type host struct {
 }
 
 // newWorld returns a fleet of three trackers, in which every server runs the release "v1". Server 2 of rack 1 is called r1-2.
-func newWorld(t *testing.T, seed uint64, configure func(*activationstate.Config), rackSizes ...int) *world {
+func newWorld(t *testing.T, seed uint64, configure func(*agentstate.Config), rackSizes ...int) *world {
 	t.Helper()
 	w := newWorldWithoutRelease(t, seed, configure, rackSizes...)
 	w.requireCommit(record.ActionPublish, w.publishRelease("v1"))
@@ -62,7 +60,7 @@ func newWorld(t *testing.T, seed uint64, configure func(*activationstate.Config)
 	return w
 }
 
-func newWorldWithoutRelease(t *testing.T, seed uint64, configure func(*activationstate.Config), rackSizes ...int) *world {
+func newWorldWithoutRelease(t *testing.T, seed uint64, configure func(*agentstate.Config), rackSizes ...int) *world {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand.
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record.Record{}, defects: map[string]defect{}, history: newHistory()}
@@ -79,16 +77,16 @@ func newWorldWithoutRelease(t *testing.T, seed uint64, configure func(*activatio
 	return w
 }
 
-// makeEphemeral gives every server --ephemeral with expireAfter.
-func (w *world) makeEphemeral(expireAfter time.Duration) {
+// makeEphemeral gives every server --ephemeral.
+func (w *world) makeEphemeral() {
 	for _, each := range w.servers {
-		each.isEphemeral, each.expireAfter = true, expireAfter
+		each.isEphemeral = true
 	}
 }
 
-func (w *world) addServer(rack string, index int, configure func(*activationstate.Config)) *server {
-	added := &server{world: w, joinPosition: w.committed.GetState().Position, joinedAt: w.now, config: activationstate.Config{
-		Self: topology.Member{Name: fmt.Sprint(rack, "-", index), Location: topology.Location{Site: "ams", Rack: rack}}, Channel: channelName,
+func (w *world) addServer(rack string, index int, configure func(*agentstate.Config)) {
+	added := &server{world: w, config: agentstate.Config{
+		Self: topology.Member{Name: fmt.Sprint(rack, "-", index), Location: topology.Location{Site: "ams", Rack: rack}}, Channel: channelName, BootID: 1,
 		HasActivationHook: true, HasPreActivationHook: true, HasHealthCheck: true, HealthFailureThreshold: 1,
 		MaxReloadPercent: 25, MaxFailureCount: 2, RetainedCount: 2,
 	}}
@@ -97,7 +95,6 @@ func (w *world) addServer(rack string, index int, configure func(*activationstat
 	}
 	w.servers = append(w.servers, added)
 	added.startProcess()
-	return added
 }
 
 func (w *world) findServer(name string) *server {
@@ -180,19 +177,11 @@ func (w *world) findRollout(name string) *rollout.Rollout {
 	return &rollout.Rollout{}
 }
 
-func (w *world) listFailedNames(releaseName string) (names []string) {
-	for _, failure := range w.getController().ListFailures(w.committed.State, channelName, w.findRollout(releaseName).Position) {
+func (w *world) listFailedNames() (names []string) {
+	for _, failure := range w.getController().ListFailures(w.committed.State, channelName, w.findRollout("v2").Position) {
 		names = append(names, failure.NodeName)
 	}
 	return names
-}
-
-func (w *world) findLeader() *tracker {
-	isLeader := func(member *tracker) bool {
-		return !member.isDown && !member.replica.GetControllerView().LeaderSince.IsZero()
-	}
-	w.waitUntil("a leader", func() bool { return slices.ContainsFunc(w.trackers, isLeader) })
-	return w.trackers[slices.IndexFunc(w.trackers, isLeader)]
 }
 
 func (w *world) waitUntil(description string, isDone func() bool) {
@@ -216,5 +205,5 @@ func (w *world) requireSuccess(name string) {
 			return !each.isDown && !w.committed.State.IsCordoned(each.config.Self.Name) && each.servedName != name
 		})
 	})
-	w.runFor(time.Second) // for the confirmations
+	w.runFor(time.Second) // for the assignments
 }

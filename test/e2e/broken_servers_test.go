@@ -284,7 +284,7 @@ func TestServersRevertFromFailedReleaseAndStillHaltIt(t *testing.T) {
 
 func TestServerRevertsFromReleaseThatCrashedIt(t *testing.T) {
 	t.Parallel()
-	fleet := startRack(t, 1, "--revert-on-hook-failure", "--activation-hook", `[ "$1" != bad ] || `+crashCommand)
+	fleet := startRack(t, 1, rebootFlag, "--revert-on-hook-failure", "--activation-hook", `[ "$1" != bad ] || `+crashCommand)
 	agent, source := fleet.Agents[0], WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "bad", "--copies", "1")

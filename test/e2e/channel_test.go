@@ -104,6 +104,7 @@ func TestOnlySubscribersReceiveAChannel(t *testing.T) {
 func TestHaltAndHungHookAffectOnlyTheirChannel(t *testing.T) {
 	t.Parallel()
 	fleet := startRack(t, 3, "--channel", "default", "--channel", "hung", "--channel", "good",
+		"--max-reload-percent", "67", // The hung hook takes one of the two slots.
 		"--activation-hook", "false", "--channel-hook", "hung=sleep 600", "--channel-hook", "good=true")
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "bad")
 	_, halted := waitForHalt(t, fleet, "bad")

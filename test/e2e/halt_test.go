@@ -20,6 +20,9 @@ import (
 // crashCommand ends the agent that runs it as a hook, without a last message, as a crash of its host would.
 const crashCommand = "kill -9 $PPID"
 
+// rebootFlag gives each process of an agent a new boot ID. A start after Kill is then a crash, and one after Stop a clean reboot.
+const rebootFlag = "--boot-id-file=/proc/sys/kernel/random/uuid"
+
 // gateFile is a file whose existence hooks test or wait for.
 type gateFile string
 
@@ -41,7 +44,7 @@ func isHalted(server ServerStatus) bool {
 	return strings.Contains(server.Reason, "rolling activation halted")
 }
 
-// waitForHalt returns the agents that have switched to release name or died in its hook, once all others report a halt.
+// waitForHalt returns the agents that have switched to release name or died in its hook, once all others report a halt, or wait for their slots.
 func waitForHalt(t *testing.T, fleet *Fleet, name string) (switched, halted []*Node) {
 	t.Helper()
 	WaitUntil(t, "every server has switched or halted", func() bool {
@@ -52,7 +55,11 @@ func waitForHalt(t *testing.T, fleet *Fleet, name string) (switched, halted []*N
 			if !agent.IsRunning() && slices.ContainsFunc(agent.Args, isCrashingHook) && hasCurrentSymlink(agent) ||
 				strings.Contains(agent.ReadStderr(), `msg="release activated" release=`+name) {
 				switched = append(switched, agent)
-			} else if slices.ContainsFunc(servers, func(server ServerStatus) bool { return server.Name == agent.Name && isHalted(server) }) {
+			} else if slices.ContainsFunc(servers, func(server ServerStatus) bool {
+				return server.Name == agent.Name && (isHalted(server) || slices.ContainsFunc(fleet.Agents, func(other *Node) bool {
+					return !other.IsRunning() && strings.Contains(server.Reason, other.Name+" to free a slot")
+				}))
+			}) {
 				halted = append(halted, agent)
 			}
 		}
@@ -81,7 +88,7 @@ func restartAgents(fleet *Fleet, agents []*Node) {
 	}
 }
 
-func TestReleaseThatCrashesItsHostsHaltsTheRack(t *testing.T) {
+func TestReleaseThatCrashesItsHostsReachesOneServerOfTheRack(t *testing.T) {
 	t.Parallel()
 	fleet := startRack(t, 6, "--activation-hook", `[ "$1" != bad ] || `+crashCommand)
 	source := WriteRelease(t, 1, smallSize)
@@ -192,15 +199,20 @@ func TestFailuresInTwoRacksHaltTheFleet(t *testing.T) {
 	for name, hook := range map[string]string{"failed hooks": "false", "crashes": crashCommand} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			fleet := StartFleet(t, 2, "--activation-hook", hook)
+			fleet := StartFleet(t, 2, "--activation-hook", hook, rebootFlag)
 			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--copies", "1") // Every server may crash before it counts as a copy.
 			fleet.WaitUntilServers("has failed", func(server ServerStatus) bool { return server.State == "failed" || server.State == "unreachable" })
+			for _, agent := range fleet.Agents {
+				if hook == crashCommand {
+					agent.Wait()
+					agent.Start()
+				}
+			}
 			waitForListedFailures(t, fleet, 2)
 
 			late := fleet.StartAgent("fra", "r1", "--activation-hook", hook)
-			_, halted := waitForHalt(t, fleet, "v1")
-			require.Equal(t, []*Node{late}, halted)
-			require.Contains(t, fleet.MustRun("status", "--json").Stdout, "halted in the fleet")
+			fleet.waitForServer(late, "staged", "halted in the fleet")
+			require.False(t, hasCurrentSymlink(late))
 		})
 	}
 }

@@ -54,8 +54,10 @@ func TestRevertedServerWithoutItsStateDoesNotRetry(t *testing.T) {
 	fleet.Agents[0].Stop()
 	fleet.waitForServer(fleet.Agents[0], "unreachable", "")
 	restartWithoutState(t, fleet.Agents[0])
-	// Until the server has restored its history, status may show the same reason from the controller's state.
-	WaitUntil(t, "the hook has run again", func() bool { return len(log.readLines()) > 3 })
+	fleet.Agents[0].WaitForStderr("lost activation history restored")
+	fleet.MustRun("clear-halt")
 	fleet.waitForServer(fleet.Agents[0], "failed", reason)
-	require.Equal(t, []string{"v1", "v2", "v1", "v1"}, log.readLines(), "a restored history repeats the hook of its own release")
+	publishSequence(t, fleet, 3, 3, smallSize)
+	fleet.waitForServer(fleet.Agents[0], "failed", `release "v3": exit status 1; `+reason)
+	require.Equal(t, []string{"v1", "v2", "v1", "v3", "v1"}, log.readLines())
 }

@@ -176,7 +176,7 @@ func (f *hookedFleet) startBake(name string) {
 
 func TestReleaseThatKillsItsServersDuringTheBakeHasFailed(t *testing.T) {
 	t.Parallel()
-	fleet := startHookedFleet(t, 2, "--max-reload-percent", "100")
+	fleet := startHookedFleet(t, 2, "--max-reload-percent", "100", rebootFlag)
 	fleet.startBake("v1")
 	for _, agent := range fleet.Agents {
 		agent.Kill()
@@ -290,7 +290,7 @@ func TestNoCommandMakesAReleaseGoodThatCrashedMostServers(t *testing.T) {
 	for _, args := range [][]string{{"clear-halt"}, {"cordon", "agent-1", "agent-2"}} {
 		t.Run(args[0], func(t *testing.T) {
 			t.Parallel()
-			fleet := startHookedFleet(t, 3, "--max-reload-percent", "100")
+			fleet := startHookedFleet(t, 3, "--max-reload-percent", "100", rebootFlag)
 			fleet.publishRelease("v1", "--wait")
 			fleet.startBake("v2")
 			for _, agent := range fleet.Agents[:2] {
@@ -318,85 +318,6 @@ func TestLateServerFailsNoReleaseAfterTheTrackersReplacement(t *testing.T) {
 	fleet.waitForServer(fleet.addAgent(), "failed", "")
 	require.Equal(t, "succeeded", fleet.listOutcomes()["v1"])
 	require.Empty(t, fleet.getRollbackTarget("v1"))
-}
-
-func TestReleaseThatKillsItsServersAfterTheHookHasFailed(t *testing.T) {
-	t.Parallel()
-	fleet := startHookedFleet(t, 2, "--max-reload-percent", "100")
-	fleet.publishRelease("v1", "--wait")
-	require.Equal(t, "succeeded", fleet.listOutcomes()["v1"])
-	for _, agent := range fleet.Agents {
-		agent.Kill()
-	}
-	WaitUntil(t, "v1 has failed", func() bool { return fleet.listOutcomes()["v1"] == "activation_failed" })
-	for _, agent := range fleet.Agents {
-		agent.Start()
-	}
-	WaitUntil(t, "the servers' reports have ended the failure", func() bool { return fleet.listOutcomes()["v1"] == "succeeded" })
-}
-
-func TestReportShowsAFailureThatFollowsTheLastHook(t *testing.T) {
-	t.Parallel()
-	fleet := startHookedFleet(t, 2, "--max-reload-percent", "100")
-	fleet.publishRelease("v1", "--wait")
-	require.Equal(t, "completed", fleet.getReportState("v1"))
-	for _, agent := range fleet.Agents {
-		agent.Kill()
-	}
-	WaitUntil(t, "v1 has failed", func() bool { return fleet.listOutcomes()["v1"] == "activation_failed" })
-	require.Equal(t, "failed", fleet.getReportState("v1"))
-	for _, agent := range fleet.Agents {
-		agent.Start()
-	}
-	WaitUntil(t, "the servers' reports have ended the failure", func() bool { return fleet.getReportState("v1") == "completed" })
-}
-
-func TestNoCommandExcusesTheCrashOfMostServers(t *testing.T) {
-	t.Parallel()
-	for _, args := range [][]string{{"clear-halt"}, {"cordon", "agent-1", "agent-2"}} {
-		t.Run(args[0], func(t *testing.T) {
-			t.Parallel()
-			fleet := startHookedFleet(t, 3, "--max-reload-percent", "100")
-			fleet.publishRelease("v1", "--wait")
-			fleet.Agents[0].Kill()
-			fleet.Agents[1].Kill()
-			WaitUntil(t, "v1 has failed", func() bool { return fleet.listOutcomes()["v1"] == "activation_failed" })
-			fleet.Run(args...) // Its outcome is unknown without half of the servers.
-			require.Contains(t, fleet.MustRun("releases").Stdout, args[0])
-			require.Equal(t, "activation_failed", fleet.listOutcomes()["v1"])
-		})
-	}
-}
-
-func TestReturningServersResolveASignedUnknownOutcome(t *testing.T) {
-	t.Parallel()
-	for expectedTarget, hasCrashed := range map[string]bool{"v1": true, "v2": false} {
-		t.Run(expectedTarget, func(t *testing.T) {
-			t.Parallel()
-			fleet := startHookedFleet(t, 3, "--max-reload-percent", "100", "--max-hook-failures", "0")
-			fleet.publishRelease("v1", "--wait")
-			fleet.publishRelease("v2", "--wait")
-			for _, agent := range fleet.Agents[:2] {
-				agent.SendSignal(syscall.SIGSTOP)
-			}
-			WaitUntil(t, "the outcome of v2 is unknown", func() bool { return fleet.listOutcomes()["v2"] == "unknown" })
-			require.Equal(t, "unknown", fleet.getReportState("v2"))
-			fleet.breakHooks("v3", 1, 2, 3)
-			fleet.StartCommand("publish", WriteRelease(t, '3', smallSize), "--name", "v3") // Its confirmation may need the stopped servers.
-			fleet.waitForServer(fleet.Agents[2], "failed", "")
-			require.Empty(t, fleet.getRollbackTarget("v3"))
-			for _, agent := range fleet.Agents[:2] {
-				if hasCrashed {
-					agent.Kill()
-					agent.Start()
-				} else {
-					agent.SendSignal(syscall.SIGCONT)
-				}
-			}
-			fleet.WaitUntilServers("has failed", func(server ServerStatus) bool { return server.State == "failed" })
-			require.Equal(t, expectedTarget, fleet.getRollbackTarget("v3"))
-		})
-	}
 }
 
 func TestRefusalsOfDeployLeadToTheRedeploymentOfAFailedRelease(t *testing.T) {

@@ -29,7 +29,7 @@ func TestCanariesThatCrashedAndRebootedRefuseThePromotion(t *testing.T) {
 	for name, hasCrashed := range map[string]bool{"crash": true, "clean exit": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			fleet := StartFleet(t, 2, "--activation-hook", "true") // in two racks, so no peer waits
+			fleet := StartFleet(t, 2, "--activation-hook", "true", rebootFlag) // in two racks, so no peer waits
 			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--stage", "--wait")
 			fleet.MustRun("activate", "v1", "--site", "ams", "--wait")
 			for _, agent := range fleet.Agents {

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -114,32 +113,9 @@ func TestHistoryAboveTheNewestRecordHasAReason(t *testing.T) {
 	})
 }
 
-func TestRollbackRunsTheHookAfterTheWholeFleetIsRestored(t *testing.T) {
-	t.Parallel()
-	fleet, backupDirectory := startHookedFleet(t, 1), CreateDirectory(t)
-	nodes := slices.Concat(fleet.Trackers, fleet.Origins, fleet.Agents)
-	fleet.publishRelease("v1", "--wait")
-	for _, node := range nodes {
-		node.Stop()
-		CopyTree(t, node.DataDirectory, filepath.Join(backupDirectory, node.Name))
-		node.Start()
-	}
-	fleet.WaitUntilRegistered()
-	fleet.publishRelease("v2", "--wait")
-	for _, node := range nodes {
-		replaceDataDirectory(t, node, filepath.Join(backupDirectory, node.Name))
-	}
-	for _, node := range nodes {
-		node.Start()
-	}
-	WaitUntil(t, "the server has caught up", func() bool { return fleet.Run("activate", "v1", "--wait").ExitCode == 0 })
-	fleet.requireWaitOutcome("succeeded", "rollback", "v1")
-	require.Equal(t, []string{"v1", "v2", "v1"}, fleet.listHookReleases(fleet.Agents[0]))
-}
-
 func TestChownAfterACrashDuringTheHookKeepsTheRevert(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 1, "--activation-hook", `[ "$1" = v1 ] || sleep 600`, "--revert-on-hook-failure")
+	fleet := StartFleet(t, 1, "--activation-hook", `[ "$1" = v1 ] || sleep 600`, "--revert-on-hook-failure", rebootFlag)
 	agent := fleet.Agents[0]
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
@@ -171,7 +147,7 @@ func TestRestoreRunsNoHookOfAReplacedRelease(t *testing.T) {
 			if !hasFailed {
 				require.NoError(t, os.Remove(filepath.Join(agent.DataDirectory, "current")))
 			}
-			for range 2 { // The second process detects no restore.
+			for range 2 {
 				agent.Stop()
 				fleet.WaitUntilServers("is unreachable", func(server ServerStatus) bool { return server.State == "unreachable" })
 				agent.Start()

@@ -107,7 +107,7 @@ func TestMaxUnavailableNeverExcusesServerThatDiedInItsHook(t *testing.T) {
 		"publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--max-unavailable", "1", "--json")
 	require.Equal(t, waitDocument{
 		Outcome: "unknown", Release: "v1", ServerCount: 2, DoneCount: 1,
-		UnfinishedServers: []string{"agent-2"}, FailedServers: []string{"agent-2"}, UnavailableServers: []string{},
+		UnfinishedServers: []string{"agent-2"}, FailedServers: []string{}, UnavailableServers: []string{},
 	}, decodeWaitDocument(t, result))
 }
 

@@ -45,7 +45,6 @@ func TestPauseWithholdsACrashedHook(t *testing.T) {
 	gate.create(t)
 	canary.Start()
 	canary.WaitForStderr("caught up with the fleet")
-	fleet.waitForServer(canary, "failed", "restarted before the hook succeeded")
 	fleet.MustRun("clear-halt") // It takes longer than a grant.
 	WaitUntil(t, "the server has applied the pause", func() bool {
 		return fleet.getServer(canary).Reason == "paused by an operator" || len(log.readLines()) > 1

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"rackswarm/internal/core/activation/runner"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/service/activation"
 	"rackswarm/internal/service/agent"
 	"rackswarm/internal/support/memorylimit"
 )
@@ -31,7 +31,7 @@ type agentCommand struct {
 	ActivationHook   string    `help:"Shell command to run after each switch, with RACKSWARM_RELEASE_NAME, RACKSWARM_RELEASE_PATH, RACKSWARM_PREVIOUS_RELEASE_NAME and RACKSWARM_CHANNEL in its environment." placeholder:"COMMAND"`
 	ChannelHook      []string  `help:"Replaces --activation-hook for one channel or pattern; repeatable. An empty COMMAND means no hook and no drain." placeholder:"CHANNEL=COMMAND" sep:"none"`
 	HookTimeout      duration  `default:"10m" help:"Time after which a hook is killed and counts as failed. That of the activation hook includes the first successful health check."`
-	MaxReloadPercent int       `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
+	MaxReloadPercent int       `default:"25" help:"Share of the rack that may be drained or run hooks at once, over all channels; at least one server."`
 	MaxHookFailures  int       `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one, at least two, that halt it everywhere; 0 never halts."`
 
 	SharingThreshold byteSize `default:"0" help:"Amount of unchanged data from which a release shares it with the active one, and only the rest is reread before a switch. Damage to shared data reaches the rollback release. 0 shares no file, and rereads every release." placeholder:"SIZE"`
@@ -43,6 +43,8 @@ type agentCommand struct {
 	HealthInterval         duration `default:"5s" help:"Time between health checks."`
 	HealthTimeout          duration `default:"10s" help:"Time after which a health check is killed and counts as failed."`
 	HealthFailureThreshold int      `default:"3" help:"Consecutive failed health checks that make the server unhealthy."`
+
+	BootIDFile string `default:"/proc/sys/kernel/random/boot_id" help:"File whose content changes with each boot. A change without a shutdown of the agent counts as a crash." name:"boot-id-file" placeholder:"FILE"`
 }
 
 const maxHealthFailureThreshold = 1000
@@ -75,16 +77,16 @@ func (c *agentCommand) Validate() error {
 }
 
 // buildChannelHooks returns agent.Config.ChannelHooks and HookCommands.
-func (c *agentCommand) buildChannelHooks() (hooks map[string]activation.Hook, commands map[string]string, err error) {
-	hooks, commands = map[string]activation.Hook{}, map[string]string{}
+func (c *agentCommand) buildChannelHooks() (hooks map[string]runner.Hook, commands map[string]string, err error) {
+	hooks, commands = map[string]runner.Hook{}, map[string]string{}
 	for _, channel := range c.Channel {
 		channel = strings.TrimSpace(channel)
 		if err := record.ValidateSubscription(channel); err != nil {
 			return nil, nil, fmt.Errorf("--channel: %w", err)
 		}
-		hooks[channel] = activation.Hook{
+		hooks[channel] = runner.Hook{
 			Command: strings.TrimSpace(c.ActivationHook), PreActivationCommand: strings.TrimSpace(c.PreActivationHook), Timeout: time.Duration(c.HookTimeout), RevertsOnFailure: c.RevertOnHookFailure,
-			HealthCheck: activation.HealthCheck{
+			HealthCheck: runner.HealthCheck{
 				Command: strings.TrimSpace(c.HealthCheck), Interval: time.Duration(c.HealthInterval), Timeout: time.Duration(c.HealthTimeout), FailureThreshold: c.HealthFailureThreshold,
 			},
 		}
@@ -130,6 +132,7 @@ func (c *agentCommand) Run(ctx context.Context, environment *environment) error 
 		ExpireAfter:          c.getExpireAfter(),
 		RetainedReleaseCount: *cmp.Or(c.RetainReleases, new(0)),
 		MaxReloadPercent:     c.MaxReloadPercent,
+		BootIDPath:           c.BootIDFile,
 		MaxHookFailures:      c.MaxHookFailures,
 		SharingThreshold:     retention.SharingThreshold(c.SharingThreshold),
 	})

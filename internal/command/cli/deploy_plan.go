@@ -18,6 +18,8 @@ type planFlags struct {
 	Bake        duration     `default:"1m" help:"Time for which the servers of each step, the last included, must be healthy. Up to half of those that a step adds may be down." placeholder:"DURATION"`
 	OnFailure   string       `default:"halt" enum:"halt,rollback" help:"What follows a failure: halt, or rollback to the newest release that is known to be good." placeholder:"POLICY"`
 	MaxFailures failureLimit `help:"Continue although this many servers, or this share such as 1%, have failed. Default: 0." placeholder:"N"`
+
+	ProgressTimeout duration `default:"30m" help:"Time after its grant, or after its last healthy report, by which a server must be healthy and reporting. It has failed after that. 0 waits indefinitely." placeholder:"DURATION"`
 }
 
 func (f *planFlags) validatePlan() error {
@@ -29,6 +31,8 @@ func (f *planFlags) validatePlan() error {
 		return fmt.Errorf("%d steps with %d selectors exceed the limit of %d steps or %d selectors", len(steps), selectorCount, record.MaxStepCount, record.MaxCanaryCount)
 	case time.Duration(f.Bake) > record.MaxBakeDuration:
 		return fmt.Errorf("--bake %s exceeds the limit of %s", time.Duration(f.Bake), record.MaxBakeDuration)
+	case time.Duration(f.ProgressTimeout) > record.MaxBakeDuration:
+		return fmt.Errorf("--progress-timeout %s exceeds the limit of %s", time.Duration(f.ProgressTimeout), record.MaxBakeDuration)
 	default:
 		return nil
 	}
@@ -38,6 +42,7 @@ func (f *planFlags) buildPlan() *record.Plan {
 	plan := &record.Plan{
 		BakeDuration: time.Duration(f.Bake).Truncate(time.Millisecond), RollsBack: f.OnFailure == "rollback",
 		MaxFailureCount: f.MaxFailures.count, MaxFailurePercent: f.MaxFailures.percent,
+		ProgressTimeout: (time.Duration(f.ProgressTimeout) + time.Millisecond - 1).Truncate(time.Millisecond),
 	}
 	for index, step := range f.Step {
 		if len(step.selectors) > 0 || index < len(f.Step)-1 {

@@ -18,7 +18,7 @@ func TestDeployFlagsBuildThePlan(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, &record.Plan{
 		Steps:        []record.Step{{{Server: "s10"}}, {{Site: "ams", Rack: "r1"}, {Percent: 5}}, {{Site: "ams"}}},
-		BakeDuration: 10 * time.Minute, MaxFailureCount: 2, RollsBack: true,
+		BakeDuration: 10 * time.Minute, ProgressTimeout: 30 * time.Minute, MaxFailureCount: 2, RollsBack: true,
 	}, root.Deploy.buildPlan())
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
@@ -133,12 +134,11 @@ func confirmCanaries(ctx context.Context, trackers snapshotWatcher, known *fleet
 // checkFailures refuses to activate release on more servers while any failure stands against
 // it. The error is ErrActivationFailed, unless a network fault or a running retry explains every one.
 func checkFailures(snapshot *fleetstatus.Snapshot, channelName string, release *record.Release) error {
-	channel, isCanary, isRunning := snapshot.State.GetChannel(channelName), map[string]bool{}, map[string]bool{}
+	channel, isCanary := snapshot.State.GetChannel(channelName), map[string]bool{}
 	var failedNames, silentNames, retryingNames []string
 	if isNamed(channel.Staged, release.Name) { // The controller may have yet to record what these report.
 		for _, server := range snapshot.DescribeRollout(channelName, channel.Staged).Servers {
 			isCanary[server.Name] = channel.SelectRelease(server.Source.Member) == channel.Staged
-			isRunning[server.Name] = server.Phase == fleetstatus.PhaseActive && server.Source.IsReachable && server.Source.Report.FindChannel(channelName).Fault == ""
 			if server.Phase == fleetstatus.PhaseFailed || server.Phase == fleetstatus.PhaseUnhealthy {
 				failedNames = append(failedNames, server.Name)
 			} else if server.IsUnreachableUnderObservation {
@@ -146,14 +146,12 @@ func checkFailures(snapshot *fleetstatus.Snapshot, channelName string, release *
 			}
 		}
 	}
+	silentNames = append(silentNames, snapshot.ListExpiredNames(channelName, release)...)
 	for _, failure := range snapshot.ListFailures(channelName, release) {
 		switch {
-		case failure.Cause == "" && isRunning[failure.NodeName]: // Its silence has just ended.
-		case fleetstatus.IsFinalFailure(failure):
-			failedNames = append(failedNames, failure.NodeName)
 		case !failure.IsRetrying:
-			silentNames = append(silentNames, failure.NodeName)
-		case isCanary[failure.NodeName] || failure.IsRetry: // Any other retry begins only once the release is selected again.
+			failedNames = append(failedNames, failure.NodeName)
+		case isCanary[failure.NodeName] || failure.Phase == rollout.PhaseGranted: // Any other retry begins only once the release is selected again.
 			retryingNames = append(retryingNames, failure.NodeName)
 		}
 	}
@@ -165,8 +163,10 @@ func checkFailures(snapshot *fleetstatus.Snapshot, channelName string, release *
 	case len(failedNames) > 0:
 		cause = fmt.Errorf("%w on %s, by a hook, a health check or a crash; run rollback, publish a newer release, repair them and run retry-hook, or run cordon or clear-halt",
 			ErrActivationFailed, joinNames(failedNames))
+	case snapshot.LacksHistory(channelName, release):
+		cause = errors.New(fleetstatus.ReasonLostHistory)
 	case len(silentNames) > 0:
-		cause = fmt.Errorf("the canaries %s went silent during or just after their activation; repeat the command once a network fault has ended, or run rollback, cordon or clear-halt",
+		cause = fmt.Errorf("the canaries %s went silent during or after their activation; repeat the command once a network fault has ended, or run rollback, cordon or clear-halt",
 			joinNames(silentNames))
 	case len(retryingNames) > 0:
 		cause = fmt.Errorf("the retry on %s has not ended; repeat the command then", joinNames(retryingNames))

@@ -8,16 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
 func TestEveryStandingFailureRefusesAPromotion(t *testing.T) {
 	type servers = []fleetstatus.NodeStatus
 	running, silent := fixture.NewServer("canary", runsAwaited), fixture.NewServer("canary", runsAwaited, isAbsent)
-	observed := controller.Entry{Phase: controller.PhaseObserved}
+	observed := controller.Entry{Phase: controller.PhaseLoaded}
 	for name, test := range map[string]struct {
 		servers         servers
 		entry           controller.Entry
@@ -28,10 +28,10 @@ func TestEveryStandingFailureRefusesAPromotion(t *testing.T) {
 		"crashed and rebooted": {servers{running}, fixture.CrashedEntry, false, "activation failed on canary", true},
 		"crashed and removed":  {nil, fixture.CrashedEntry, false, "activation failed on canary", true},
 		"removed and retried":  {nil, fixture.FailedEntry, true, "activation failed on canary", true},
-		"lost":                 {servers{silent}, fixture.LostEntry, false, "activation failed on canary", true},
-		"silent":               {servers{silent}, fixture.SilentEntry, false, "went silent", false},
+		"silent":               {servers{silent}, fixture.GrantedEntry, false, "went silent", false},
 		"just disconnected":    {servers{fixture.NewServer("canary", runsAwaited, fixture.WithSilence(time.Second))}, observed, false, "went silent", false},
-		"retrying":             {servers{running}, fixture.FailedEntry, true, "the retry on canary has not ended", false},
+		"expired":              {nil, observed, false, "went silent", false},
+		"retrying":             {servers{running}, controller.Entry{Phase: controller.PhaseRetrying, Cause: "exit status 1"}, true, "the retry on canary has not ended", false},
 		"not recorded yet":     {servers{fixture.NewServer("canary", runsAwaited, fixture.WithHealth(controller.HealthUnhealthy))}, observed, false, "failed on canary", true},
 	} {
 		channel := record.Channel{Active: earlier, Staged: awaited, Canaries: []record.Selector{{Server: "canary"}}}
@@ -49,12 +49,10 @@ func TestEveryStandingFailureRefusesAPromotion(t *testing.T) {
 	}
 }
 
-func TestSilentCanaryThatReturnsWithoutAFaultPermitsThePromotion(t *testing.T) {
-	for _, fault := range []string{"", "crashed"} {
-		snapshot := fixture.NewSnapshot(record.Channel{Staged: awaited, Canaries: []record.Selector{{Server: "canary"}}}, fixture.NewServer("canary", runsAwaited))
-		fixture.EditRollout(snapshot, awaited).Entries["canary"], snapshot.Nodes[0].Report.Channels[0].Fault = fixture.SilentEntry, fault
-		require.Equal(t, fault == "", checkFailures(snapshot, record.DefaultChannel, awaited) == nil)
-	}
+func TestCanaryThatReturnsHealthyPermitsThePromotion(t *testing.T) {
+	snapshot := fixture.NewSnapshot(record.Channel{Staged: awaited, Canaries: []record.Selector{{Server: "canary"}}}, fixture.NewServer("canary", runsAwaited))
+	fixture.EditRollout(snapshot, awaited).Entries["canary"] = fixture.GrantedEntry
+	require.NoError(t, checkFailures(snapshot, record.DefaultChannel, awaited))
 }
 
 func TestRestagedReleaseIsRefusedUntilClearHaltOrRetryHook(t *testing.T) {

@@ -114,6 +114,9 @@ func (r *Rollout) HasPlan(requested record.Plan) bool {
 		return false
 	}
 	requested.ReleasePosition, requested.Fallback = r.plan.ReleasePosition, r.plan.Fallback
+	if r.plan.ProgressTimeout == 0 { // as in every plan of an earlier version
+		requested.ProgressTimeout = 0
+	}
 	return reflect.DeepEqual(*r.plan, requested)
 }
 

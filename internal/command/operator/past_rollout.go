@@ -38,7 +38,6 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	status := snapshot.DescribeRollout(o.channel, replaced)
 	past := status.DescribeReplacement(channel.Active)
 	past.HadNoPlan = hadNoPlan
-	channel.PastRollouts = snapshot.ResolvePastRollouts(o.channel, channel.PastRollouts) // The servers' evidence ends with their processes.
 	channel.AddPastRollout(past)
 	if channel.UpdateReselections(previous, o.channel); hasNewPlan {
 		return channel.selectFallback(&snapshot)

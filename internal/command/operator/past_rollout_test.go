@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -49,18 +49,6 @@ func TestOnlyAnUnreachableCanaryMakesASnapshotInsufficient(t *testing.T) {
 	}
 }
 
-func TestResolvedUnknownOutcomeOutlastsTheReportsOfTheServers(t *testing.T) {
-	previous := record.Channel{Active: awaited, PastRollouts: []record.PastRollout{{Release: *earlier, Outcome: "unknown"}}}
-	cache := &rolloutCache{snapshot: fixture.NewSnapshot(previous, fixture.NewServer("server")), activePosition: awaited.Position}
-	for _, expected := range []record.PastRollout{previous.PastRollouts[0], {Release: *earlier, Outcome: "succeeded", IsGood: true}} {
-		channel := &channelEdit{Channel: previous, next: &record.State{}}
-		channel.Active = fixture.NewRelease("next", 101)
-		require.NoError(t, (&Operator{channel: record.DefaultChannel}).recordReplacement(t.Context(), cache.snapshot.State, channel, cache))
-		require.Equal(t, expected, channel.PastRollouts[1])
-		cache.snapshot.Nodes[0].Report.Channels[0].SurvivedPosition = earlier.Position
-	}
-}
-
 func TestRollbackToTheActiveReleaseIsRefusedWhileThatMayHaveHalted(t *testing.T) {
 	channel, repeated := record.Channel{Active: awaited}, *awaited
 	repeated.IsRollback, repeated.Position = true, later.Position
@@ -71,6 +59,6 @@ func TestRollbackToTheActiveReleaseIsRefusedWhileThatMayHaveHalted(t *testing.T)
 	require.ErrorContains(t, checkRollback(), "have yet to learn")
 	state := fixture.EditRollout(snapshot, awaited)
 	require.NoError(t, checkRollback())
-	state.Halt, state.Entries["stopped"] = controller.HaltSuspended, controller.Entry{Phase: controller.PhaseUnknown}
+	state.Halt, state.LacksHistory = controller.HaltFailed, true
 	require.ErrorContains(t, checkRollback(), "has halted")
 }

@@ -202,7 +202,7 @@ func (r *Rollout) findRelease(channel record.Channel) *record.Release {
 // and a fault only from one that also has the command's record, which may have ended that fault.
 func (r *Rollout) confirmPhase(server *fleetstatus.Node, isAbsent bool) fleetstatus.Phase {
 	isConfirmed := server.Source.IsConfirmed
-	isFault := slices.Contains([]fleetstatus.Phase{fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseLost, fleetstatus.PhaseSilent, fleetstatus.PhaseUnhealthy}, server.Phase)
+	isFault := slices.Contains([]fleetstatus.Phase{fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseSilent, fleetstatus.PhaseUnhealthy}, server.Phase)
 	isFaultCurrent := !r.IsStaged && (isAbsent || isConfirmed && server.RecordPosition.Compare(r.position) >= 0)
 	isSkipped := server.Phase == fleetstatus.PhaseSkipped || server.Phase == fleetstatus.PhaseActive && !server.IsSwitched
 	switch {
@@ -233,7 +233,7 @@ func (p *rolloutProgress) listServers(phases ...fleetstatus.Phase) []*fleetstatu
 }
 
 func (p *rolloutProgress) listUnfinished() []*fleetstatus.NodeStatus {
-	return p.listServers(fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseLost, fleetstatus.PhaseSilent, fleetstatus.PhaseUnhealthy,
+	return p.listServers(fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseSilent, fleetstatus.PhaseUnhealthy,
 		phasePending, fleetstatus.PhaseSkipped, fleetstatus.PhaseUnavailable)
 }
 
@@ -257,7 +257,7 @@ func (p *rolloutProgress) hasLeftFailedRelease(canaries []*fleetstatus.NodeStatu
 // checkCompletion returns an error if the rollout needs another command in order to complete.
 func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bool, err error) {
 	failed, halted, unavailable := p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseHalted], p.servers[fleetstatus.PhaseUnavailable]
-	skipped, lost := p.servers[fleetstatus.PhaseSkipped], p.servers[fleetstatus.PhaseLost]
+	skipped := p.servers[fleetstatus.PhaseSkipped]
 	cleared := slices.DeleteFunc(slices.Clone(unavailable), func(server *fleetstatus.NodeStatus) bool { return !server.IsReachable })
 	var unhealthy []*fleetstatus.NodeStatus
 	if p.status.HasSucceeded() || p.release.IsRollback { // Otherwise the controller is about to record a failure.
@@ -270,10 +270,10 @@ func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bo
 			subject = "the hook"
 		}
 		return false, fmt.Errorf("%w: %s failed on %s", ErrActivationFailed, subject, p.describeServers(failed, errorNameCount))
+	case p.status.LacksHistory():
+		return false, fmt.Errorf("%w: %s", ErrActivationFailed, fleetstatus.ReasonLostHistory)
 	case len(halted) > 0:
 		return false, fmt.Errorf("%w: it halted before %s", ErrActivationFailed, p.describeServers(halted, statusNameCount))
-	case len(lost) > 0:
-		return false, fmt.Errorf("%w: the server went silent during its activation: %s", ErrActivationFailed, p.describeServers(lost, errorNameCount))
 	case len(unhealthy) > maxCount, len(unhealthy) > 0 && len(unavailable) == p.serverCount:
 		p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseUnhealthy] = unhealthy, nil
 		return false, fmt.Errorf("%w: the health check fails on %s", ErrActivationFailed, p.describeServers(unhealthy, errorNameCount))

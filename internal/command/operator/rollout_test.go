@@ -36,7 +36,7 @@ func addGrantsAndHalts(snapshot *fleetstatus.Snapshot) *fleetstatus.Snapshot {
 		case report.AwaitedPosition == awaited.Position && node.IsReachable && !snapshot.State.IsCordoned(node.Name):
 			fixture.AddHalt(snapshot, awaited, "removed")
 		case report.HasSwitchedTo(awaited) && report.HookState.IsUnfinished() && !node.IsReachable:
-			entry := fixture.SilentEntry
+			entry := fixture.GrantedEntry
 			entry.RecordPosition = node.Report.RecordPosition
 			fixture.EditRollout(snapshot, awaited).Entries[node.Name] = entry
 		}
@@ -107,12 +107,12 @@ func TestClassifyServer(t *testing.T) {
 func TestGrantedServerWithoutAReportIsNotUnavailable(t *testing.T) {
 	channel := record.Channel{Active: awaited}
 	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("crashed", fixture.WithoutReport), fixture.NewServer("dead", isAbsent))
-	fixture.EditRollout(snapshot, awaited).Entries["crashed"] = fixture.SilentEntry
-	fixture.EditRollout(snapshot, earlier).Entries["dead"] = fixture.LostEntry
+	fixture.EditRollout(snapshot, awaited).Entries["crashed"] = fixture.GrantedEntry
+	fixture.EditRollout(snapshot, earlier).Entries["dead"] = fixture.GrantedEntry
 	progress, err := newAwaitedRollout(channel).measureProgress(snapshot)
 	require.NoError(t, err)
 	result := progress.buildResult()
-	require.Equal(t, [][]string{{"crashed"}, {"dead"}}, [][]string{result.FailedServers, result.UnavailableServers})
+	require.Equal(t, [][]string{{}, {"dead"}}, [][]string{result.FailedServers, result.UnavailableServers})
 }
 
 func TestRolloutIsSupersededOnlyWhenItCannotComplete(t *testing.T) {

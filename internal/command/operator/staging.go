@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
 )
@@ -37,7 +37,7 @@ func (c *channelEdit) checkCanariesKnown(snapshot *fleetstatus.Snapshot) error {
 	}
 	state := snapshot.Controller.Channels[c.next.ActionChannel].FindRollout(c.Staged.Position)
 	for _, server := range snapshot.ListServers(c.next.ActionChannel) {
-		if c.SelectRelease(server.Member) == c.Staged && isCanaryUnknown(server, state.GetEntry(server.Name)) && !c.next.IsCordoned(server.Name) {
+		if c.SelectRelease(server.Member) == c.Staged && isCanaryUnknown(server, state) && !c.next.IsCordoned(server.Name) {
 			return fmt.Errorf("cannot replace the staged release %q: the trackers do not know whether its canary %s runs it; start that server, or run cordon or remove-node",
 				c.Staged.Name, fleetstatus.EscapeText(server.Name))
 		}
@@ -59,8 +59,10 @@ func (o *Operator) waitForCanaryReports(ctx context.Context, channel *channelEdi
 	}
 }
 
-func isCanaryUnknown(canary *fleetstatus.NodeStatus, entry rollout.Entry) bool {
-	return !canary.IsReachable && (entry.Phase == rollout.PhaseUnknown || entry.Phase == 0 && !canary.HasReport)
+// isCanaryUnknown reports whether the trackers lack both a report of canary and its entry in state, which may be nil.
+func isCanaryUnknown(canary *fleetstatus.NodeStatus, state *rollout.Rollout) bool {
+	mayLackEntry := !canary.HasReport || state != nil && state.LacksHistory
+	return !canary.IsReachable && state.GetEntry(canary.Name).Phase == rollout.PhaseNone && mayLackEntry
 }
 
 // resolveCanaries returns a selector for each known canary that runs the staged release, or is about to, so
@@ -71,7 +73,7 @@ func (c *channelEdit) resolveCanaries() (selectors []record.Selector) {
 	}
 	state := c.getSnapshot().Controller.Channels[c.next.ActionChannel].FindRollout(c.Staged.Position)
 	for _, server := range c.getSnapshot().ListServers(c.next.ActionChannel) {
-		if c.SelectRelease(server.Member) == c.Staged && c.mayRunStaged(server, state.GetEntry(server.Name)) {
+		if c.SelectRelease(server.Member) == c.Staged && c.mayRunStaged(server, state) {
 			selectors = append(selectors, record.Selector{Server: server.Name})
 		}
 	}
@@ -81,16 +83,17 @@ func (c *channelEdit) resolveCanaries() (selectors []record.Selector) {
 	return selectors
 }
 
-// mayRunStaged reports whether the canary with entry has switched to the staged release, has a grant for it, or holds it and needs none.
-func (c *channelEdit) mayRunStaged(canary *fleetstatus.NodeStatus, entry rollout.Entry) bool {
+// mayRunStaged reports whether the canary has switched to the staged release, has a grant for it, or holds it and needs none.
+func (c *channelEdit) mayRunStaged(canary *fleetstatus.NodeStatus, state *rollout.Rollout) bool {
+	entry := state.GetEntry(canary.Name)
 	report := cmp.Or(canary.Report.FindChannel(c.next.ActionChannel), &fleetstatus.ChannelReport{}).ToControllerReport()
 	switch {
 	case report.RunningName == c.Staged.Name:
 		return true
-	case report.FailedPosition == c.Staged.Position, isCanaryUnknown(canary, entry):
+	case report.FailedPosition == c.Staged.Position, isCanaryUnknown(canary, state):
 		return false
-	case entry.Phase != 0:
-		return slices.Contains([]rollout.Phase{rollout.PhaseGranted, rollout.PhaseObserved, rollout.PhaseConfirmed}, entry.Phase)
+	case entry.Phase != rollout.PhaseNone:
+		return entry.Phase == rollout.PhaseGranted || entry.HasLoaded()
 	default:
 		isHeld := slices.Contains(canary.Report.HeldDigests, canary.ResolveVariant(c.Staged).ManifestDigest)
 		return !report.HasHooks() && canary.IsReachable && isHeld && !c.next.IsCordoned(canary.Name) && !c.next.Limits.IsPaused

@@ -30,7 +30,7 @@ type WaitResult struct {
 	UnavailableCount int `json:"unavailable_count"`
 	// UnfinishedServers names every server that is not done, which includes the two lists below.
 	UnfinishedServers []string `json:"unfinished_servers"`
-	// FailedServers have a failed hook, or went silent before it ended. clear-halt makes them unavailable instead.
+	// FailedServers have a failure. clear-halt makes them unavailable instead.
 	FailedServers      []string `json:"failed_servers"`
 	UnavailableServers []string `json:"unavailable_servers"`
 	// CordonedServers are in none of the counts or other lists.
@@ -197,7 +197,7 @@ func (p *rolloutProgress) buildResult() *WaitResult {
 		slices.Sort(names)
 		return names
 	}
-	unfinished, failed := p.listUnfinished(), p.listServers(fleetstatus.PhaseFailed, fleetstatus.PhaseLost, fleetstatus.PhaseSilent)
+	unfinished, failed := p.listUnfinished(), p.listServers(fleetstatus.PhaseFailed)
 	unavailable := p.listServers(fleetstatus.PhaseUnavailable, fleetstatus.PhaseUnhealthy)
 	result := &WaitResult{
 		ServerCount: p.serverCount, DoneCount: len(p.servers[phaseDone]),
@@ -239,7 +239,7 @@ func (p *rolloutProgress) describePending(maxNameCount int) string {
 			cause += " or excused by clear-halt"
 		}
 		return fmt.Sprintf("%s, all %s (--max-unavailable %d succeeds without them, and remove-node forgets a retired one): %s", count, cause, len(unfinished), names)
-	case len(p.listServers(fleetstatus.PhaseLost, fleetstatus.PhaseSilent)) > 0 && p.status.Plan == nil:
+	case len(p.listServers(fleetstatus.PhaseSilent)) > 0 && p.status.Plan == nil:
 		return fmt.Sprintf("%s (--max-unavailable covers one that went silent during its activation only after clear-halt): %s", count, names)
 	default:
 		return count + ": " + names
@@ -265,7 +265,7 @@ func (p *rolloutProgress) describeServer(server *fleetstatus.NodeStatus) (descri
 		node = p.snapshot.DescribeNode(server, p.channel, p.release)
 	}
 	switch description = string(node.State); {
-	case (node.Phase == fleetstatus.PhaseLost || node.Phase == fleetstatus.PhaseSilent) && !node.IsSwitched:
+	case node.Phase == fleetstatus.PhaseSilent && !node.IsSwitched:
 		description += ", hook " + string(fleetstatus.HookRunning) // it has a grant, but its report did not arrive
 	case node.State == fleetstatus.StateDownloading:
 		description += ", " + fleetstatus.FormatPercentage(node.GetFraction())

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -52,7 +52,7 @@ func (r *Rollout) describeFailure(snapshot *fleetstatus.Snapshot) error {
 func describeFailures(failures []controller.Failure) string {
 	descriptions := make([]string, len(failures))
 	for index, failure := range failures {
-		descriptions[index] = fmt.Sprintf("%s (%s)", failure.NodeName, fleetstatus.DescribeFailure(failure))
+		descriptions[index] = fmt.Sprintf("%s (%s)", failure.NodeName, failure.Cause)
 	}
 	return fleetstatus.EscapeText(fleetstatus.JoinNames(descriptions, errorNameCount))
 }
@@ -111,13 +111,16 @@ func (r *WaitResult) addFailures(failures []controller.Failure) {
 	r.FailedCount, r.UnfinishedCount, r.ServerCount = len(r.FailedServers), len(r.UnfinishedServers), max(r.ServerCount, len(r.UnfinishedServers))
 	r.DoneCount = r.ServerCount - r.UnfinishedCount
 	for _, failure := range failures {
-		r.Reasons[failure.NodeName] = string(fleetstatus.StateFailed) + ": " + fleetstatus.DescribeFailure(failure)
+		r.Reasons[failure.NodeName] = string(fleetstatus.StateFailed) + ": " + failure.Cause
 	}
 }
 
 // checkPlan is rolloutProgress.checkCompletion for a wait that only the controller's result ends.
 func (w *rolloutWait) checkPlan(progress *rolloutProgress) (isComplete bool, err error) {
 	status := progress.status
+	if status.LacksHistory() {
+		return false, fmt.Errorf("%w: %s", ErrActivationFailed, fleetstatus.ReasonLostHistory)
+	}
 	if status.Outcome == fleetstatus.OutcomeFailed && len(status.ListBlockingFailures()) > 0 {
 		return false, fmt.Errorf("%w; the rollout has halted, and is not rolled back; run rollback, deploy a fix, or run retry-hook, cordon or clear-halt",
 			w.rollout.describeFailure(progress.snapshot))
@@ -141,8 +144,6 @@ func (w *rolloutWait) checkPlan(progress *rolloutProgress) (isComplete bool, err
 	case counts[fleetstatus.PhaseUnhealthy] > counts[fleetstatus.PhaseActive]:
 		return false, fmt.Errorf("%w after the end of the plan: the health check fails on %d of %s",
 			ErrActivationFailed, counts[fleetstatus.PhaseUnhealthy], fleetstatus.FormatCount(len(status.Servers), "server"))
-	case status.Outcome == fleetstatus.OutcomeFailed:
-		return false, fmt.Errorf("%w after the end of the plan: most servers have died", ErrActivationFailed)
 	default:
 		return counts[fleetstatus.PhaseActive] > 0, nil
 	}

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/knownissue"
 )

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/knownissue"
 )
@@ -28,8 +28,7 @@ func TestWaitFailsOnlyForFinalFailures(t *testing.T) {
 		"runs its hook again":      {options{runsHook}, fixture.FailedEntry, controller.HaltFailed, true, nil},
 		"has just succeeded":       {options{runsAwaited}, fixture.FailedEntry, controller.HaltFailed, true, nil},
 		"is absent for its retry":  {options{hasFailed, isAbsent}, fixture.FailedEntry, controller.HaltFailed, true, ErrActivationFailed},
-		"may be cut off":           {options{runsHook, isAbsent}, fixture.SilentEntry, controller.HaltSuspended, false, nil},
-		"is lost":                  {options{runsHook, isAbsent}, fixture.LostEntry, controller.HaltNone, false, ErrActivationFailed},
+		"may be cut off":           {options{runsHook, isAbsent}, fixture.GrantedEntry, controller.HaltNone, false, nil},
 		"crashed, with a halt":     {options{runsAwaited}, fixture.CrashedEntry, controller.HaltFailed, false, ErrActivationFailed},
 		"crashed, without a halt":  {options{runsAwaited}, fixture.CrashedEntry, controller.HaltNone, false, nil},
 		"has a new disk":           {options{fixture.WithGrantRequest(awaited)}, fixture.FailedEntry, controller.HaltNone, false, ErrActivationFailed},
@@ -116,7 +115,7 @@ func TestWaitNamesATrackerThatDidNotAnswer(t *testing.T) {
 func TestWaitNamesTheHookOfAServerWhoseLastReportWasLost(t *testing.T) {
 	channel := record.Channel{Active: awaited}
 	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("done", runsAwaited), fixture.NewServer("crashed", fixture.WithDownload(awaited, 1, 1), isAbsent))
-	fixture.EditRollout(snapshot, awaited).Entries["crashed"] = fixture.SilentEntry
+	fixture.EditRollout(snapshot, awaited).Entries["crashed"] = fixture.GrantedEntry
 	progress, err := newAwaitedRollout(channel).measureProgress(snapshot)
 	require.NoError(t, err)
 	isComplete, _ := progress.checkCompletion(UnavailableLimit{count: 1})

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -116,7 +116,21 @@ func (r *Replica) setController(applied rollout.Log) {
 	}
 }
 
+// classifyEmptyState tells a new fleet from a lost state by the first record that this process has.
+func (r *Replica) classifyEmptyState() {
+	if r.controller.state.Version > 0 || r.GetNewest() == nil {
+		return
+	}
+	r.controller.state.Version = rollout.DiscardedVersion + 1
+	for _, channel := range r.GetNewest().GetState().Channels {
+		if channel.Active != nil || channel.Staged != nil {
+			r.controller.state = rollout.State{Version: rollout.DiscardedVersion}.MarkIncomplete()
+		}
+	}
+}
+
 func (r *Replica) updateLeaderSince() {
+	r.classifyEmptyState()
 	if r.cluster == nil || !r.cluster.isLeader() || r.hasOutdatedMember() {
 		r.controller.leaderSince = time.Time{}
 	} else if r.controller.leaderSince.IsZero() {

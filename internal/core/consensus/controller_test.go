@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -62,13 +62,14 @@ func TestControllerStateOutlastsItsCluster(t *testing.T) {
 	w := newGroupWorld(t, 1, 3)
 	leader := w.waitForControllerLeader()
 	w.proposeControllerStart(leader, leader.replica.GetControllerView())
+	expected := leader.replica.GetControllerView().Log.State.Version
 	for _, tracker := range w.trackers[1:] {
 		w.startTracker(tracker)
 	}
 	w.runFor(30 * time.Second)
 	view := w.waitForControllerLeader().replica.GetControllerView()
 	require.False(t, view.IsCurrent)
-	require.Equal(t, uint64(1), view.Log.State.Version)
+	require.Equal(t, expected, view.Log.State.Version)
 }
 
 func TestControllerEntryOfAnEarlierClusterIsNotProposed(t *testing.T) {

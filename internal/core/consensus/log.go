@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus/consensuspb"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 

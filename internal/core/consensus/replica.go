@@ -21,8 +21,8 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus/consensuspb"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 

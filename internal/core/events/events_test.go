@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/knownissue"
 )
@@ -59,7 +59,7 @@ func TestRepeatedHaltsAreDistinctAndAStaleStateAddsNothing(t *testing.T) {
 		current := &rollout.Rollout{Position: position, ReleaseName: "v1"}
 		if failureSequence > 0 {
 			current.Halt = rollout.HaltFailed
-			current.Entries = map[string]rollout.Entry{"a": {Phase: rollout.PhaseFailed, Cause: "exit status 1", RecordPosition: record.Position{Sequence: failureSequence}}}
+			current.Entries = map[string]rollout.Entry{"a": {Phase: rollout.PhaseFailed, Cause: "exit status 1", RecordPosition: record.Position{Generation: 1, Sequence: failureSequence}}}
 		}
 		state := rollout.State{Version: version, Channels: map[string]rollout.Channel{"llm": {Rollouts: []*rollout.Rollout{current}}}}
 		for _, event := range index.ListRolloutEvents(state, fleet) {
@@ -88,8 +88,7 @@ func TestOnlyAFailedRetryIsAnotherFailure(t *testing.T) {
 		}
 		return details
 	}
-	require.Empty(t, listDetails(rollout.Entry{Phase: rollout.PhaseGranted, Cause: "first output", IsRetry: true}))
-	require.Len(t, listDetails(rollout.Entry{Phase: rollout.PhaseGranted, Cause: "first output", IsRetry: true, Presence: rollout.PresenceLost}), 1)
+	require.Empty(t, listDetails(rollout.Entry{Phase: rollout.PhaseGranted}))
 	require.Equal(t, []string{"second output"}, listDetails(rollout.Entry{Phase: rollout.PhaseFailed, Cause: "second output"}))
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -15,7 +15,7 @@ func TestRevokedRetryIsAFailureOnlyIfItsHookFails(t *testing.T) {
 	newPosition := func(sequence uint64) record.Position { return record.Position{Generation: 1, Sequence: sequence} }
 	release := &record.Release{Name: "v1", Position: newPosition(1), SelectedPosition: newPosition(1)}
 	fleet, channel := record.State{Position: release.Position}, record.Channel{Active: release}
-	server := rollout.Server{Member: topology.Member{Name: "a"}, IsReachable: true, Report: rollout.Report{AwaitedPosition: release.Position, MaxReloadPercent: 25, MaxFailureCount: 1}}
+	server := rollout.Server{Member: topology.Member{Name: "a"}, Report: rollout.Report{AwaitedPosition: release.Position, MaxReloadPercent: 25, MaxFailureCount: 1}}
 	var state rollout.State
 	details := map[string]string{} // by ID
 	advanceState := func() rollout.Entry {
@@ -39,9 +39,9 @@ func TestRevokedRetryIsAFailureOnlyIfItsHookFails(t *testing.T) {
 
 	fleet.Position, server.Report = newPosition(2), pending
 	channel.HookRetryPosition = fleet.Position
-	require.True(t, advanceState().IsRetry)
+	require.Equal(t, rollout.PhaseGranted, advanceState().Phase)
 	server.Report.AwaitedPosition, fleet.CordonedNames = record.Position{}, []string{"a"}
-	require.False(t, advanceState().IsRetry)
+	require.Equal(t, rollout.PhaseRetrying, advanceState().Phase)
 	require.Len(t, details, 1)
 	failHook()
 	require.Len(t, details, 2)

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -114,14 +114,11 @@ func listSteps(snapshot *fleetstatus.Snapshot, key rolloutKey, current *rollout.
 	return steps
 }
 
-// listFailures returns the definite failures in current. A failed retry has another Entry.RecordPosition, and so another ID.
-// A running or revoked retry has that position too, but the Cause of the attempt before it.
+// listFailures returns the failures in current, without those that it has inherited. A failed retry has another Entry.RecordPosition, and so another ID.
 func listFailures(channelName string, current *rollout.Rollout) (failures []*Event) {
 	for nodeName, entry := range current.Entries {
-		hasEarlierCause := entry.IsRetry && !entry.IsSelfGranted && entry.Presence != rollout.PresenceLost ||
-			!entry.IsRetry && entry.RevokedRetryPosition == entry.RecordPosition && entry.RecordPosition != (record.Position{})
-		if failure := (rollout.Failure{Entry: entry}); failure.IsDefinite() && !hasEarlierCause {
-			event := rolloutKey{channelName, current.Position}.newEvent(TypeServerFailed, current.ReleaseName, fleetstatus.DescribeFailure(failure), nodeName, entry.RecordPosition)
+		if entry.Cause != "" && entry.RecordPosition.Compare(current.Position) >= 0 {
+			event := rolloutKey{channelName, current.Position}.newEvent(TypeServerFailed, current.ReleaseName, entry.Cause, nodeName, entry.RecordPosition)
 			event.NodeNames = []string{nodeName}
 			failures = append(failures, event)
 		}
@@ -140,6 +137,9 @@ func (x *Index) listHaltChanges(snapshot *fleetstatus.Snapshot, key rolloutKey, 
 		return []*Event{key.newEvent(TypeRolloutResumed, current.ReleaseName, "", last.ID)}
 	case current.IsHalted() && !strings.HasPrefix(last.Detail, scope):
 		names := fleetstatus.ListFailureNames(snapshot.Controller.ListFailures(snapshot.State, key.channelName, key.position))
+		if current.LacksHistory {
+			names = nil
+		}
 		return []*Event{key.newEvent(TypeRolloutHalted, current.ReleaseName, scope+fleetstatus.JoinNames(names, maxHaltNameCount), last.ID)}
 	default:
 		return nil
@@ -148,6 +148,9 @@ func (x *Index) listHaltChanges(snapshot *fleetstatus.Snapshot, key rolloutKey, 
 
 // describeHaltScope returns the detail of a halt without the names of the failed servers.
 func describeHaltScope(current *rollout.Rollout) string {
+	if current.LacksHistory {
+		return "in every rack, since the trackers have lost its state"
+	}
 	var racks []string
 	for _, location := range slices.SortedFunc(maps.Keys(current.RackHalts), topology.Location.Compare) {
 		if current.RackHalts[location] == rollout.HaltFailed {

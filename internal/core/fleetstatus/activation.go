@@ -3,7 +3,7 @@ package fleetstatus
 import (
 	"cmp"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -17,7 +17,7 @@ func (c *controlledRelease) describeActivation(node *Node) {
 		node.State = StateActive
 	}
 	switch {
-	case hasMovedOn && (c.hasSucceeded() || entry.Phase == rollout.PhaseObserved || entry.Phase == rollout.PhaseConfirmed):
+	case hasMovedOn && (c.hasSucceeded() || entry.HasLoaded()):
 		node.Phase = PhaseActive
 	case hasMovedOn:
 		node.Phase = PhaseSkipped
@@ -37,7 +37,7 @@ func (c *controlledRelease) describeActivation(node *Node) {
 	default:
 		c.describeWait(node)
 	}
-	if c.translateFailedPosition(local) == release.Position || node.IsSwitched && local.HookState == HookFailed {
+	if local.FailedPosition == release.Position || node.IsSwitched && local.HookState == HookFailed {
 		c.describeReportedFailure(node, hasMovedOn)
 	} else {
 		c.describeListedFailure(node, entry, hasMovedOn)
@@ -51,10 +51,6 @@ func (c *controlledRelease) awaitsGrant(node *Node) bool {
 	return node.local.AwaitedPosition == c.release.Position && c.state.GetEntry(node.Name).Phase != rollout.PhaseGranted
 }
 
-func (c *controlledRelease) translateFailedPosition(local *ChannelReport) record.Position {
-	return rollout.TranslateFailedPosition(c.channel, local.FailedPosition)
-}
-
 // describeWait completes node, which holds the release and has not switched to it.
 func (c *controlledRelease) describeWait(node *Node) {
 	report, member := node.local.ToControllerReport(), node.Source.Member
@@ -66,13 +62,13 @@ func (c *controlledRelease) describeWait(node *Node) {
 	case block == rollout.BlockHalt && halt == rollout.HaltFailed, block == rollout.BlockStep && c.isHalted():
 		node.Phase, node.IsHalted, reason = PhaseHalted, true, c.describeHalt(rollout.HaltFailed, member.Location)
 	case (block == rollout.BlockHalt || block == rollout.BlockStep) && halt == rollout.HaltSuspended:
-		node.IsHalted, reason = !c.hasRetry, c.describeHalt(halt, member.Location)
+		reason = c.describeHalt(halt, member.Location)
 	case c.snapshot.explainStoppedController() != "" && (awaitsGrant || block == rollout.BlockStep):
 		reason = c.snapshot.explainStoppedController()
 	case block == rollout.BlockStep && c.plan != nil:
 		node.IsInLaterStep, reason = true, c.describeStepWait(member)
 	case awaitsGrant:
-		reason = cmp.Or(node.local.Reason, reasonSlotPrefix+member.String())
+		reason = cmp.Or(node.local.Reason, c.describeSlotHolders(member.Location))
 	case node.local.Reason == "" && node.IsReady:
 		node.State = StateVerifying // the switch begins with a check of the files
 	}
@@ -101,29 +97,21 @@ func (c *controlledRelease) isRetryRequested(node *Node) bool {
 	return failedUnder != record.Position{} && c.channel.FindHookRetry(node.Source.Member).Compare(failedUnder) > 0 && !c.snapshot.IsAbsent(node.Source) && !node.IsCordoned
 }
 
-// describeListedFailure applies what only the controller knows: a crash, a silence, or a failure that the server has forgotten.
+// describeListedFailure applies what only the controller knows: a crash, a timeout, an open grant, or a failure that the server has forgotten.
 func (c *controlledRelease) describeListedFailure(node *Node, entry rollout.Entry, hasMovedOn bool) {
 	failure, isListed := c.findFailure(node.Name)
-	hasDeparted := node.Source.HasDeparted || entry.Presence == rollout.PresenceDeparted && !node.IsSwitched
-	isAbsent, isMonitored := c.snapshot.IsAbsent(node.Source), entry.Phase == rollout.PhaseGranted || entry.Phase == rollout.PhaseObserved && !hasDeparted
-	isExcused := node.IsCordoned || entry.IsExempt || c.channel.HaltClearedPosition.Compare(c.snapshot.Controller.Channels[c.channelName].HaltClearedPosition) > 0
-	node.IsUnreachableUnderObservation = isMonitored && !node.Source.IsReachable && !isExcused
-	if !isListed && isAbsent && node.IsUnreachableUnderObservation {
-		failure, isListed = rollout.Failure{Entry: entry}, true // The controller has yet to record the silence.
-	}
+	isAwaited := entry.Phase == rollout.PhaseGranted || entry.Phase == rollout.PhaseLoaded && c.isStrict() && !c.hasSucceeded()
+	cleared := c.channel.HaltClearedPosition
+	isCleared := cleared != c.snapshot.Controller.Channels[c.channelName].HaltClearedPosition && cleared.Compare(entry.RecordPosition) > 0
+	isExcused := node.IsCordoned || entry.IsExempt || isCleared
+	node.IsUnreachableUnderObservation = isAwaited && !node.Source.IsReachable && !isExcused
 	switch {
-	case !isListed, c.isTolerated(failure) && (node.Phase != PhaseUnhealthy || failure.Cause == ""):
-		if node.Phase == PhaseUnhealthy && entry.Phase == rollout.PhaseExcused {
-			node.Phase = PhaseCleared
-		} else if !hasMovedOn && node.Source.IsReachable && c.state.AwaitsRetryAfterMove(c.channel, c.release, node.Source.Member, node.local.ToControllerReport()) {
-			node.State, node.Phase, node.Reason, node.waitReason = StateFailed, PhaseCleared, "the release has failed before clear-halt; run retry-hook", ""
-		}
-	case failure.Cause == "" && !isAbsent:
-	case failure.Cause == "" && failure.IsDefinite():
-		node.Phase, node.HasFailed = PhaseLost, true
-	case failure.Cause == "":
-		node.Phase, node.HasFailed = PhaseSilent, true
-	case failure.IsRetrying && !hasMovedOn, failure.Phase == rollout.PhaseGranted && !isAbsent && !c.isStrict():
+	case !isListed && node.IsUnreachableUnderObservation && c.snapshot.IsAbsent(node.Source):
+		node.Phase = PhaseSilent
+	case !isListed && node.Phase == PhaseUnhealthy && entry.Phase == rollout.PhaseExcused:
+		node.Phase = PhaseCleared
+	case !isListed, c.isTolerated(failure) && node.Phase != PhaseUnhealthy:
+	case failure.IsRetrying && !hasMovedOn:
 		if node.HasFailed = true; node.IsHeld {
 			node.Phase = PhaseActivating
 		}

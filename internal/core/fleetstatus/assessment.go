@@ -1,17 +1,15 @@
 package fleetstatus
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 )
 
 // The shares of the observed servers on which a release must have run to be good; see Rollout.isGood.
 const (
-	minSucceededShare  = 0.5 // while Rollout.awaitsEarlierServers
 	minGoodShare       = 0.75
 	minHaltedGoodShare = 0.95
 )
@@ -28,39 +26,16 @@ type RecordedOutcome struct {
 // OutcomeFinder returns the RecordedOutcome of the rollout of a release.
 type OutcomeFinder func(*record.Release) RecordedOutcome
 
-// HasSucceeded reports whether the controller has recorded the success of the rollout, and the servers that it
-// may have omitted neither halt it nor are pending. Outcome may still differ; see applySilenceAfterSuccess.
-func (r *Rollout) HasSucceeded() bool { return r.hasRecordedSuccess() && !r.awaitsEarlierServers() }
+// HasSucceeded reports whether the controller has recorded the success of the rollout. Outcome still differs if most servers are unhealthy.
+func (r *Rollout) HasSucceeded() bool { return r.controlled.hasSucceeded() }
 
-// hasRecordedSuccess reports whether the controller has recorded a success, and has restored no halt that precedes it.
-func (r *Rollout) hasRecordedSuccess() bool {
-	return r.controlled.hasSucceeded() && !r.hasRestoredHalt()
-}
-
-// awaitsEarlierServers reports whether the trackers lack the history of the rollout, and a server has yet to replace an earlier release.
-// Emptied trackers may have recorded the success before they knew of that server.
-func (r *Rollout) awaitsEarlierServers() bool {
-	c := r.controlled
-	return c.state.LacksHistory && slices.ContainsFunc(r.Servers, func(server *Node) bool {
-		entry, loadedPosition := c.state.GetEntry(server.Name), c.snapshot.Controller.Channels[c.channelName].LoadedPositions[server.Name]
-		runsEarlierRelease := server.ActiveRelease != "" && server.ActiveRelease != r.Release.Name
-		runsFirstHook := entry.Phase == rollout.PhaseGranted && !entry.IsExempt && !entry.IsRetry && loadedPosition.Compare(r.Release.Position) < 0
-		return (server.Phase == PhaseDownloading || server.Phase == PhaseActivating) && !server.IsDuplicate && (runsEarlierRelease || runsFirstHook)
-	})
-}
-
-// hasRestoredHalt reports whether emptied trackers have recorded a success without the servers whose failures halt the release.
-// A halt without a plan or a canary has no HaltingCount, so only the servers' results distinguish it from one that has followed a success.
-func (r *Rollout) hasRestoredHalt() bool {
-	state, plan := r.controlled.state, r.controlled.channel.GetPlan()
-	isToleratedByPlan := plan != nil && plan.ReleasePosition == state.Position && !r.IsHalted() // A silent server may suspend its rack.
-	return r.controlled.hasSucceeded() && r.HasHalt() && (state.HaltingCount > 0 || state.LacksHistory && !isToleratedByPlan && !r.countResults().hasShare(minGoodShare))
-}
+// LacksHistory reports whether the rollout is halted because the trackers have lost its state.
+func (r *Rollout) LacksHistory() bool { return r.controlled.lacksHistory() }
 
 // IsHalted reports whether failures stop the activation in any rack until an operator's command.
 func (r *Rollout) IsHalted() bool { return r.controlled.isHalted() }
 
-// HasHalt is IsHalted, but includes a halt that the end of a silence or a retry may end.
+// HasHalt is IsHalted, but includes a halt that a retry may end.
 func (r *Rollout) HasHalt() bool {
 	return r.controlled.state.HasHalt() && r.controlled.getMaxHalt() != rollout.HaltNone
 }
@@ -76,30 +51,24 @@ func (r *Rollout) IsControlled() bool {
 // ListBlockingFailures returns the failures that keep the controller from recording a success until an
 // operator's command. They include those of servers that have left the fleet.
 func (r *Rollout) ListBlockingFailures() []rollout.Failure {
-	if r.hasRecordedSuccess() || r.Plan != nil && !r.IsHalted() {
+	if r.HasSucceeded() || r.Plan != nil && !r.IsHalted() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.controlled.failures), func(failure rollout.Failure) bool {
-		if r.Plan != nil {
-			return !failure.IsDefinite()
-		}
-		repeatsHook := failure.Phase == rollout.PhaseGranted && !failure.IsSilent() && !r.controlled.isStrict()
-		return !IsFinalFailure(failure) || r.controlled.isTolerated(failure) || repeatsHook
+		return r.Plan == nil && (failure.IsRetrying || r.controlled.isTolerated(failure))
 	})
 }
 
 // selectOutcome takes a success from the servers' reports only if they need no grant, or the controller is not running.
 func (r *Rollout) selectOutcome() Outcome {
 	switch observed := SelectOutcome(r.Role, r.PhaseCounts); {
-	case r.hasRecordedSuccess() && r.isMostlyUnhealthy():
+	case r.HasSucceeded() && r.isMostlyUnhealthy():
 		return OutcomeFailed
 	case r.HasSucceeded():
-		return cmp.Or(r.silenceOutcome, OutcomeSucceeded)
-	case r.hasRecordedSuccess():
-		return cmp.Or(r.silenceOutcome, OutcomeInProgress)
-	case len(r.ListBlockingFailures()) > 0, r.Plan == nil && hasFailures(r.PhaseCounts):
+		return OutcomeSucceeded
+	case len(r.ListBlockingFailures()) > 0, r.LacksHistory(), r.Plan == nil && hasFailures(r.PhaseCounts):
 		return OutcomeFailed
-	case r.Plan != nil, r.hasRestoredHalt(), observed == OutcomeSucceeded && r.IsControlled() && r.controlled.snapshot.HasLeader():
+	case r.Plan != nil, observed == OutcomeSucceeded && r.IsControlled() && r.controlled.snapshot.HasLeader():
 		return OutcomeInProgress
 	default:
 		return observed
@@ -123,7 +92,7 @@ func (r *Rollout) countResults() (counts resultCounts) {
 			counts.succeeded++
 		case server.Phase == PhaseSilent:
 			counts.unreachable++
-		case server.HasFailed, r.controlled.translateFailedPosition(server.local) == r.Release.Position:
+		case server.HasFailed, server.local.FailedPosition == r.Release.Position:
 			counts.failed++
 		case server.IsSwitched && server.IsUnhealthy():
 			if !server.IsCordoned || r.controlled.state.GetEntry(server.Name).Cause != "" { // Otherwise maintenance may have stopped the service.
@@ -160,9 +129,9 @@ func (r *Rollout) hasSucceededExceptOnCanaries() bool {
 // isGood reports whether the active release is fit as the target of a rollback. A few broken servers do not discredit it.
 func (r *Rollout) isGood() bool {
 	counts := r.countResults()
-	hasSucceeded := r.HasSucceeded() || r.repeatsGoodRollout || r.hasRecordedSuccess() && counts.hasShare(minSucceededShare)
+	hasSucceeded := r.HasSucceeded() || r.repeatsGoodRollout
 	switch {
-	case r.Plan != nil, r.silenceOutcome != "", counts.failed > counts.succeeded && (!r.repeatsGoodRollout || counts.failed > counts.succeeded+counts.pending):
+	case r.Plan != nil, counts.failed > counts.succeeded && (!r.repeatsGoodRollout || counts.failed > counts.succeeded+counts.pending):
 		return false
 	case r.IsHalted(), counts.failed > 0 && r.PhaseCounts[PhaseSkipped] > 0 && !r.repeatsGoodRollout: // a halt may have stopped those canaries
 		return counts.hasShare(minHaltedGoodShare) || hasSucceeded && counts.hasShare(minGoodShare)
@@ -190,8 +159,6 @@ func (r *Rollout) DescribeReplacement(successor *record.Release) record.PastRoll
 	}
 	if isRollbackFrom(r.Release, successor) && !r.precedesStagedRelease(successor.Name) {
 		outcome, isGood = applyRollback(outcome), false
-	} else if r.silenceOutcome != "" {
-		outcome = OutcomeUnknown // No later report could correct a signed failure.
 	}
 	return record.PastRollout{Release: *r.Release, Outcome: string(outcome), IsGood: isGood}
 }

@@ -8,10 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 func TestHaltThatACommandMayHaveEndedDoesNotCount(t *testing.T) {
@@ -28,29 +29,17 @@ func TestHaltThatACommandMayHaveEndedDoesNotCount(t *testing.T) {
 	require.False(t, snapshot.DescribeRollout(record.DefaultChannel, v2).IsHalted())
 }
 
-func TestRestoredHaltOutranksTheSuccessOfEmptiedTrackers(t *testing.T) {
-	for _, test := range []struct {
-		states         string
-		lacksHistory   bool
-		haltingCount   int
-		expectedTarget string
-	}{
-		{"sfhhh", true, 1, "v1"},
-		{"ssssssssfh", true, 1, "v1"},
-		{"sffhh", true, 0, "v1"},
-		{"sssssssssffh", true, 0, ""},
-		{"sffhh", false, 0, ""},
+func TestRolloutWithoutItsHistoryIsHaltedUntilClearHalt(t *testing.T) {
+	for expected, channel := range map[fleetstatus.Outcome]record.Channel{
+		fleetstatus.OutcomeFailed:     {Active: v2},
+		fleetstatus.OutcomeInProgress: {Active: v2, HaltClearedPosition: fixture.NewestPosition},
 	} {
-		snapshot := newFleetSnapshot(record.Channel{Active: v2, PastRollouts: []record.PastRollout{{Release: *v1, Outcome: "succeeded", IsGood: true}}}, test.states)
+		snapshot := fixture.NewSnapshot(channel, fixture.NewServer("a", runsV1, fixture.WithGrantRequest(v2)))
 		state := fixture.EditRollout(snapshot, v2)
-		state.Result, state.LacksHistory, state.HaltingCount = rollout.ResultSucceeded, test.lacksHistory, test.haltingCount
-		status, isRestored := snapshot.DescribeRollout(record.DefaultChannel, v2), test.expectedTarget != ""
-		require.Equal(t, isRestored, status.Outcome == fleetstatus.OutcomeFailed, test)
-		require.Equal(t, isRestored, len(status.ListBlockingFailures()) > 0, test)
-		deployment := snapshot.DescribeDeployment(nil, record.DefaultChannel, "v2", func(*record.Release) fleetstatus.RecordedOutcome {
-			return fleetstatus.RecordedOutcome{Outcome: fleetstatus.OutcomeSucceeded}
-		})
-		require.Equal(t, test.expectedTarget, deployment.RollbackTarget, test)
+		state.LacksHistory, state.Halt = true, rollout.HaltFailed
+		status := snapshot.DescribeRollout(record.DefaultChannel, v2)
+		require.Equal(t, expected, status.Outcome)
+		require.Equal(t, expected == fleetstatus.OutcomeFailed, strings.Contains(status.Condition.Detail, fleetstatus.ReasonLostHistory))
 	}
 }
 
@@ -78,8 +67,8 @@ func TestWaitingServerHasTheReasonOfTheController(t *testing.T) {
 		{plan, rollout.Rollout{IsBaking: true}, rollout.Entry{}, "", "step 1 is baking until its servers have been healthy for 1m0s", "activating", "in_progress"},
 		{plan, rollout.Rollout{}, fixture.FailedEntry, "", "waiting for step 2", "activating", "in_progress"},
 		{plan, rollout.Rollout{Halt: rollout.HaltFailed}, fixture.FailedEntry, "", `halted in the fleet: release "v2" has failed on a`, "halted", "activation_failed"},
-		{nil, rollout.Rollout{Halt: rollout.HaltFailed}, fixture.LostEntry, "", `halted in the fleet: release "v2" has failed on a`, "halted", "activation_failed"},
-		{nil, rollout.Rollout{Halt: rollout.HaltSuspended}, fixture.SilentEntry, "", "while servers are silent", "halted", "in_progress"},
+		{nil, rollout.Rollout{Halt: rollout.HaltFailed}, fixture.FailedEntry, "", `halted in the fleet: release "v2" has failed on a`, "halted", "activation_failed"},
+		{nil, rollout.Rollout{}, rollout.Entry{Phase: rollout.PhaseGranted, Location: topology.Location{Site: "ams", Rack: "r1"}}, "", "waiting for a to free a slot", "stalled", "in_progress"},
 	} {
 		snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Plan: test.plan},
 			fixture.NewServer("b", runsV1, fixture.WithGrantRequest(v2)), fixture.NewServer("c", runsV1, fixture.WithGrantRequest(v2)))

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -55,22 +55,30 @@ func (r *Rollout) findFault() Condition {
 	failed := r.ListServers(func(server *Node) bool {
 		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && !server.awaitsVariant && server.cannotDownload(r.Release)
 		hasRevertFailed := server.Phase == PhaseSkipped && server.IsSwitched
-		return slices.Contains([]Phase{PhaseFailed, PhaseLost, PhaseSilent, PhaseUnhealthy}, server.Phase) || hasRevertFailed || server.IsDuplicate ||
+		return slices.Contains([]Phase{PhaseFailed, PhaseUnhealthy}, server.Phase) || hasRevertFailed || server.IsDuplicate ||
 			server.Source.UnreachableReason == ReasonOtherVersion || server.Source.IsReachable && isBroken
 	})
 	blocked := r.listReachable(func(server *Node) bool {
 		return r.IsBlocked(server) ||
 			server.Phase == PhaseActivating && strings.HasPrefix(server.local.Reason, SwitchFailurePrefix)
 	})
+	expiredNames := r.controlled.snapshot.ListExpiredNames(r.controlled.channelName, r.Release)
 	switch unfinishedCount := r.PhaseCounts[PhaseDownloading] + r.PhaseCounts[PhaseActivating]; {
 	case len(r.Servers) == 0:
 		return Condition{ConditionIdle, "no server subscribes to the channel"}
+	case r.LacksHistory():
+		return Condition{ConditionHalted, r.controlled.describeHalt(rollout.HaltFailed, topology.Location{})}
 	case len(halted) > 0:
 		return Condition{ConditionHalted, r.describeReasons(halted)}
 	case len(failed) > 0:
 		return Condition{ConditionFailed, r.describeReasons(failed)}
 	case len(r.ListBlockingFailures()) > 0: // of servers that have left, or are no canaries any more
 		return Condition{ConditionFailed, "the release has failed on " + JoinNames(ListFailureNames(r.ListBlockingFailures()), maxNameCount) + "; run rollback, retry-hook or clear-halt"}
+	case r.PhaseCounts[PhaseSilent] > 0:
+		silent := r.ListServers(func(server *Node) bool { return server.Phase == PhaseSilent })
+		return Condition{ConditionStalled, r.describeReasons(silent) + "; wait for their return, or run cordon or clear-halt"}
+	case len(expiredNames) > 0:
+		return Condition{ConditionStalled, JoinNames(expiredNames, maxNameCount) + " went silent during the rollout, and have expired; wait for their return, or run clear-halt"}
 	case r.StateCounts[StateUnreachable] == len(r.Servers) && slices.ContainsFunc(r.Servers, func(server *Node) bool { return !server.IsCordoned }):
 		return Condition{ConditionStalled, "no server is reachable"}
 	case r.IsPaused && unfinishedCount > 0:
@@ -81,8 +89,6 @@ func (r *Rollout) findFault() Condition {
 		return Condition{ConditionStalled, r.controlled.snapshot.explainStoppedController()}
 	case r.Plan != nil && r.Plan.LacksServers:
 		return Condition{ConditionStalled, r.Plan.describeShortage()}
-	case r.Plan != nil && r.controlled.state.Halt == rollout.HaltSuspended && r.HasHalt() && !r.controlled.hasRetry: // by servers that have expired
-		return Condition{ConditionStalled, r.controlled.describeHalt(rollout.HaltSuspended, topology.Location{})}
 	default:
 		return Condition{}
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -30,31 +30,60 @@ func (s *Snapshot) HasRolloutSucceeded(channelName string, position record.Posit
 // start its rollout, they are those that it will inherit. No failure IsRetrying while its server cannot perform the retry.
 func (s *Snapshot) ListFailures(channelName string, release *record.Release) (failures []rollout.Failure) {
 	controlled, cleared := s.Controller.Channels[channelName], s.State.GetChannel(channelName).HaltClearedPosition
-	for _, known := range slices.Backward(controlled.Rollouts) {
-		if order := known.Position.Compare(release.Position); order == 0 || order < 0 && known.ReleaseName == release.Name && !release.IsRollback {
-			failures = s.Controller.ListFailures(s.State, channelName, known.Position)
-			break
-		}
+	if known := cmp.Or(controlled.FindRollout(release.Position), controlled.FindPredecessor(release)); known != nil {
+		failures = s.Controller.ListFailures(s.State, channelName, known.Position)
 	}
 	if cleared.Compare(controlled.HaltClearedPosition) > 0 {
 		failures = slices.DeleteFunc(failures, func(failure rollout.Failure) bool { return failure.RecordPosition.Compare(cleared) < 0 })
 	}
-	if slices.ContainsFunc(failures, isRetrying) {
-		isPresent := map[string]bool{}
-		for _, server := range s.ListServers(channelName) {
-			isPresent[server.Name] = isPresent[server.Name] || !s.IsAbsent(server)
-		}
-		for _, failure := range listPointers(failures) {
-			failure.IsRetrying = failure.IsRetrying && isPresent[failure.NodeName]
-		}
+	if len(failures) == 0 {
+		return nil
+	}
+	channel, servers := s.State.GetChannel(channelName), map[string]*NodeStatus{}
+	for _, server := range s.ListServers(channelName) {
+		servers[server.Name] = server
+	}
+	for _, failure := range listPointers(failures) {
+		server := servers[failure.NodeName]
+		isPresent := server != nil && !s.IsAbsent(server)
+		failure.IsRetrying = isPresent && (failure.IsRetrying || channel.FindHookRetry(server.Member).Compare(failure.RecordPosition) > 0)
 	}
 	return failures
 }
 
-func isRetrying(failure rollout.Failure) bool { return failure.IsRetrying }
+// LacksHistory reports whether the trackers have lost the state of the rollout of release, and no clear-halt has followed.
+func (s *Snapshot) LacksHistory(channelName string, release *record.Release) bool {
+	controlled := s.Controller.Channels[channelName]
+	known := cmp.Or(controlled.FindRollout(release.Position), controlled.FindPredecessor(release))
+	return known.IsHalted() && known.LacksHistory && s.State.GetChannel(channelName).HaltClearedPosition == controlled.HaltClearedPosition
+}
 
-// IsFinalFailure reports whether neither a running retry nor the end of a network fault can end failure.
-func IsFinalFailure(failure rollout.Failure) bool { return failure.IsDefinite() && !failure.IsRetrying }
+// ListExpiredNames returns the uncordoned servers that the rollout of release waits for, and that Nodes lacks, in ascending order.
+func (s *Snapshot) ListExpiredNames(channelName string, release *record.Release) (names []string) {
+	controlled, channel := s.Controller.Channels[channelName], s.State.GetChannel(channelName)
+	state := controlled.FindRollout(release.Position)
+	if state == nil || state.Result != rollout.ResultNone || channel.HaltClearedPosition != controlled.HaltClearedPosition {
+		return nil
+	}
+	isListed := make(map[string]bool, len(s.Nodes))
+	for index := range s.Nodes {
+		isListed[s.Nodes[index].Name] = true
+	}
+	awaitsBake := state.HasPlan || channel.Staged != nil && channel.Staged.Position == release.Position
+	for name, entry := range state.Entries {
+		isAwaited := entry.Phase == rollout.PhaseGranted || entry.Phase == rollout.PhaseLoaded && awaitsBake
+		if isAwaited && !isListed[name] && !s.State.IsCordoned(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// ReasonLostHistory explains the halt of a rollout for which Snapshot.LacksHistory is true.
+const ReasonLostHistory = "the trackers have lost the state of its rollout, so it may have failed; check its servers, and run clear-halt or rollback"
+
+func isRetrying(failure rollout.Failure) bool { return failure.IsRetrying }
 
 // ListFailureNames returns the names of the servers of failures. It is never nil.
 func ListFailureNames(failures []rollout.Failure) []string {
@@ -63,22 +92,6 @@ func ListFailureNames(failures []rollout.Failure) []string {
 		names[index] = failure.NodeName
 	}
 	return names
-}
-
-// DescribeFailure returns the cause of failure, without the name of its server.
-func DescribeFailure(failure rollout.Failure) string {
-	switch {
-	case failure.Cause != "":
-		return failure.Cause
-	case failure.Phase == rollout.PhaseGranted:
-		return "went silent during its activation"
-	case failure.HasLostDisk:
-		return "has an empty disk, and the trackers have lost its result"
-	case failure.Phase == rollout.PhaseUnknown:
-		return "has not reported since the trackers restarted"
-	default:
-		return "went silent after its activation"
-	}
 }
 
 // controlledRelease is what the controller knows about the rollout of one release.
@@ -92,7 +105,7 @@ type controlledRelease struct {
 	failures     []rollout.Failure // the result of Snapshot.ListFailures
 	hasRetry     bool              // one of failures IsRetrying
 	stepActivity string            // cached by describeStepWait
-	// slotHolders has the names of the granted servers of each rack. It is cached by describeSlotHolders.
+	// slotHolders has the names of the servers of each rack that are out of service. It is cached by describeSlotHolders.
 	slotHolders map[topology.Location][]string
 	// others caches the channel's other releases.
 	others map[*record.Release]*controlledRelease
@@ -131,6 +144,8 @@ func (c *controlledRelease) getHalt(location topology.Location) rollout.Halt {
 // getMaxHalt is below HaltFailed while the controller has yet to apply a command that ends or suspends a halt.
 func (c *controlledRelease) getMaxHalt() rollout.Halt {
 	switch {
+	case c.lacksHistory():
+		return rollout.HaltFailed
 	case len(c.failures) == 0: // after clear-halt or cordon
 		return rollout.HaltNone
 	case c.hasRetry && c.channel.HookRetryPosition.Compare(c.snapshot.Controller.RecordPosition) > 0:
@@ -140,6 +155,10 @@ func (c *controlledRelease) getMaxHalt() rollout.Halt {
 	}
 }
 
+func (c *controlledRelease) lacksHistory() bool {
+	return c.release != nil && c.snapshot.LacksHistory(c.channelName, c.release)
+}
+
 // isHalted reports whether getHalt returns HaltFailed for any rack.
 func (c *controlledRelease) isHalted() bool {
 	return c.state.IsHalted() && c.getMaxHalt() == rollout.HaltFailed
@@ -147,7 +166,7 @@ func (c *controlledRelease) isHalted() bool {
 
 // isTolerated reports whether the rollout can succeed in spite of failure, since that has followed a successful activation and halts nothing.
 func (c *controlledRelease) isTolerated(failure rollout.Failure) bool {
-	return failure.Phase != rollout.PhaseFailed && failure.Phase != rollout.PhaseGranted && !c.isStrict()
+	return failure.Phase == rollout.PhaseFaulted && !c.isStrict()
 }
 
 // isStrict reports whether a crash counts against the release although its server has recovered.
@@ -162,15 +181,12 @@ func (c *controlledRelease) describeHalt(halt rollout.Halt, location topology.Lo
 		failures, scope = slices.DeleteFunc(slices.Clone(failures), func(failure rollout.Failure) bool { return failure.Location != location }), "rack"
 	}
 	switch names := JoinNames(ListFailureNames(failures), maxNameCount); {
+	case c.lacksHistory():
+		return fmt.Sprintf("rolling activation halted in the fleet for release %q: %s", c.release.Name, ReasonLostHistory)
 	case halt == rollout.HaltFailed:
 		return fmt.Sprintf("rolling activation halted in the %s: release %q has failed on %s; run rollback, retry-hook, cordon or clear-halt", scope, c.release.Name, names)
-	case c.hasRetry:
-		return "waiting for the retry on " + names
-	case slices.ContainsFunc(failures, func(failure rollout.Failure) bool { return failure.HasLostDisk }):
-		return fmt.Sprintf("rolling activation halted in the %s after lost disks: release %q may have failed on %s; run rollback, cordon or clear-halt", scope, c.release.Name, names)
 	default:
-		return fmt.Sprintf("rolling activation halted in the %s while servers are silent: release %q may have failed on %s; wait for their return, or run cordon or clear-halt",
-			scope, c.release.Name, names)
+		return "waiting for the retry on " + names
 	}
 }
 
@@ -196,24 +212,36 @@ func (c *controlledRelease) describeStepWait(member topology.Member) string {
 	return fmt.Sprintf("waiting for step %d of the plan; step %d %s", c.plan.FindStepIndex(member)+1, c.state.StepIndex+1, c.stepActivity)
 }
 
-const reasonSlotPrefix = "waiting for a slot of rack "
-
-// describeSlotHolders returns why a server of the rack at location has no grant to repeat its hook.
-// No rollout need be in progress then, so the rest of the status may not show the granted servers.
+// describeSlotHolders returns why a server of the rack at location has no grant. The servers
+// that hold the slots may be those of another rollout or channel, which the rest of the status does not show.
 func (c *controlledRelease) describeSlotHolders(location topology.Location) string {
 	if c.slotHolders == nil {
-		c.slotHolders = map[topology.Location][]string{}
-		for _, state := range c.snapshot.Controller.Channels[c.channelName].Rollouts {
+		c.slotHolders = c.snapshot.listSlotHolders()
+	}
+	if names := c.slotHolders[location]; len(names) > 0 {
+		return fmt.Sprintf("waiting for %s to free a slot of rack %s", JoinNames(names, maxNameCount), location)
+	}
+	return "waiting for a slot of rack " + location.String()
+}
+
+func (s *Snapshot) listSlotHolders() map[topology.Location][]string {
+	holders := map[topology.Location][]string{}
+	for _, channel := range s.Controller.Channels {
+		for _, state := range channel.Rollouts {
 			for name, entry := range state.Entries {
-				isReplaced := state.Position != c.release.Position && entry.IsSilent()
-				if entry.Phase == rollout.PhaseGranted && !entry.IsExempt && !isReplaced && !c.snapshot.State.IsCordoned(name) {
-					c.slotHolders[entry.Location] = append(c.slotHolders[entry.Location], name)
+				if entry.Phase == rollout.PhaseGranted && !entry.IsExempt {
+					holders[entry.Location] = append(holders[entry.Location], name)
 				}
 			}
 		}
 	}
-	if names := record.MergeNames(c.slotHolders[location]); len(names) > 0 {
-		return fmt.Sprintf("waiting for %s to free a slot of rack %s", JoinNames(names, maxNameCount), location)
+	for _, node := range listPointers(s.Nodes) {
+		if node.IsReachable && slices.ContainsFunc(node.Report.Channels, func(channel ChannelReport) bool { return channel.IsOutOfService }) {
+			holders[node.Location] = append(holders[node.Location], node.Name)
+		}
 	}
-	return reasonSlotPrefix + location.String()
+	for location, names := range holders {
+		holders[location] = slices.DeleteFunc(record.MergeNames(names), s.State.IsCordoned)
+	}
+	return holders
 }

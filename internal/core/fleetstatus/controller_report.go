@@ -1,7 +1,7 @@
 package fleetstatus
 
 import (
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/manifest"
 )
 
@@ -18,11 +18,10 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 	return rollout.Report{
 		RunningName: runningName, RunningPosition: c.ActivePosition, PinnedName: pinnedName,
 		IsLoaded: c.ActiveRelease != "" && (c.HookState == HookNone || c.HookState == HookSucceeded),
-		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsRetryAfterRepair: c.IsRetryAfterRepair,
-		IsCordoned: c.IsCordoned, MayHaveLostFault: c.MayHaveLostFault,
+		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsOutOfService: c.IsOutOfService,
+		IsCordoned: c.IsCordoned, BootID: c.BootID, HealthyPeriodID: c.HealthyPeriodID,
+		LastGoodName: c.LastGoodRelease, LastGoodPosition: c.LastGoodPosition, SucceededPosition: c.SucceededPosition,
 		FailedPosition: c.FailedPosition, FailedName: c.FailedRelease, FailureCause: c.Reason, FailureRecordPosition: c.FailureRecordPosition,
-		Fault: c.Fault, FaultRecordPosition: c.FaultRecordPosition, IsConfirmed: c.IsConfirmed, IsConfirmedWithoutPlan: c.IsConfirmedWithoutPlan,
-		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures, FailureBackup: c.FailureBackup,
-		PredatesController: c.PredatesController, IsHookRunning: c.HookState == HookRunning,
+		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures,
 	}
 }

@@ -63,7 +63,7 @@ func (s *Snapshot) findRollbackTarget(table *outcomeTable, channelName, name str
 			if holderCount > 0 && release.Name == getReleaseName(channel.Staged) {
 				return nil, fmt.Sprintf("the earlier release %q is staged, so only activate switches to it", release.Name)
 			}
-		case outcome == OutcomeUnknown && !table.isUnprovable[release.Position], table.isUnconfirmed[release.Position]:
+		case outcome == OutcomeUnknown, table.isUnconfirmed[release.Position]:
 			return nil, fmt.Sprintf("the outcome of the earlier release %q is unknown", release.Name)
 		case outcome != OutcomeSuperseded:
 			isRejected[release.Name] = true // which overrides an earlier success
@@ -106,7 +106,7 @@ func (s *Snapshot) FindFallback(channelName string) *record.Release {
 		activated: listActivated(channel, nil, channelName), outcomes: map[record.Position]Outcome{}, isGood: map[record.Position]bool{},
 		findOutcome: func(*record.Release) RecordedOutcome { return RecordedOutcome{Outcome: OutcomeSuperseded} },
 	}
-	for _, past := range s.ResolvePastRollouts(channelName, channel.PastRollouts) {
+	for _, past := range channel.PastRollouts {
 		if table.isGood[past.Release.Position] = past.IsGood; Outcome(past.Outcome) != OutcomeUnknown {
 			table.outcomes[past.Release.Position] = Outcome(past.Outcome)
 		}

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -37,7 +37,7 @@ func newFleetSnapshot(channel record.Channel, states string) *fleetstatus.Snapsh
 	snapshot := fixture.NewSnapshot(channel, fixture.NewOrigin("origin", fixture.WithSealed(v1), fixture.WithSealed(v2)))
 	for index, state := range states {
 		snapshot.Nodes = append(snapshot.Nodes, fixture.NewServer(fmt.Sprint("server-", index), options[state]))
-		if entry, isFailure := map[rune]rollout.Entry{'f': fixture.FailedEntry, 'l': fixture.SilentEntry}[state]; isFailure {
+		if entry, isFailure := map[rune]rollout.Entry{'f': fixture.FailedEntry, 'l': fixture.GrantedEntry}[state]; isFailure {
 			fixture.EditRollout(snapshot, v2).Entries[fmt.Sprint("server-", index)] = entry
 		} else if state == 'h' {
 			fixture.EditRollout(snapshot, v2).Halt = rollout.HaltFailed
@@ -226,7 +226,7 @@ func TestServicesThatAreStoppedUnderACordonDiscreditNoRelease(t *testing.T) {
 		state := fixture.EditRollout(snapshot, v2)
 		state.Result, snapshot.State.CordonedNames = rollout.ResultSucceeded, []string{"server-0", "server-1"}
 		for _, name := range snapshot.State.CordonedNames {
-			state.Entries[name] = rollout.Entry{Phase: rollout.PhaseConfirmed, Cause: cause}
+			state.Entries[name] = rollout.Entry{Phase: rollout.PhaseLoaded, Cause: cause}
 		}
 		require.Equal(t, isGood, snapshot.DescribeRollout(record.DefaultChannel, v2).DescribeReplacement(v3).IsGood, cause)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 )
 
 // AgedSnapshot is a snapshot with the time since it was received.

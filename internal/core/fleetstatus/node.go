@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -39,12 +39,11 @@ const (
 	PhaseActive            // it runs the release, or did before it became a canary of a later one
 	PhaseHalted            // its rack has stopped activating the release
 	PhaseFailed            // its activation has failed
-	PhaseLost              // it has been in PhaseSilent for rollout.LossTimeout
 	PhaseCleared           // its hook has failed, and clear-halt has followed
 	PhaseUnavailable       // it is absent
 	PhaseCordoned
 	PhaseSkipped   // it is or was a canary of a later release, and has no result for this one other than a failed revert
-	PhaseSilent    // it went silent during its activation, of which the release or the network may be the cause
+	PhaseSilent    // it is absent, and the rollout waits for its result or its bake
 	PhaseUnhealthy // it has activated the release, and its health check fails
 )
 
@@ -102,7 +101,7 @@ type Node struct {
 	IsSwitched bool        `json:"-"` // the release is the node's current one
 	// HasFailed is set while a failure to activate the release counts towards a halt, also during a retry.
 	HasFailed bool `json:"-"`
-	// IsUnreachableUnderObservation is set if the controller will count the server as a failure unless it reconnects.
+	// IsUnreachableUnderObservation is set if the server is unreachable, and the rollout waits for its return.
 	IsUnreachableUnderObservation bool `json:"-"`
 	// IsInLaterStep is set while the server waits for nothing but its step of the plan.
 	IsInLaterStep bool `json:"-"`
@@ -193,7 +192,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	}
 	// No other release hides the failure of the one that the server is to run, or of a former canary.
 	selected := channel.SelectRelease(source.Member)
-	hasFailed := local.FailedPosition != (record.Position{}) && (selected == nil || c.translateFailedPosition(local).Compare(selected.Position) >= 0)
+	hasFailed := local.FailedPosition != (record.Position{}) && (selected == nil || local.FailedPosition.Compare(selected.Position) >= 0)
 	switch {
 	case hasFailed && !c.isRetryRequested(node) || node.IsUnhealthy():
 		node.State, node.Reason = StateFailed, mergeReasons(local.Reason, cmp.Or(node.Reason, otherReason))

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/topology"
 )
 

@@ -1,7 +1,6 @@
 package fleetstatus
 
 import (
-	"maps"
 	"slices"
 
 	"rackswarm/internal/format/record"
@@ -18,15 +17,13 @@ type outcomeTable struct {
 	isGood   map[record.Position]bool
 	// isUnconfirmed marks a rollout in progress whose silent servers may have failed.
 	isUnconfirmed map[record.Position]bool
-	// isUnprovable marks a signed OutcomeUnknown that no outstanding report can turn into a success.
-	isUnprovable map[record.Position]bool
 }
 
 func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string, findOutcome OutcomeFinder) *outcomeTable {
 	channel := s.State.GetChannel(channelName)
 	table := &outcomeTable{
 		findOutcome: findOutcome, activated: listActivated(channel, records, channelName), outcomes: map[record.Position]Outcome{},
-		isGood: map[record.Position]bool{}, isUnconfirmed: map[record.Position]bool{}, isUnprovable: map[record.Position]bool{},
+		isGood: map[record.Position]bool{}, isUnconfirmed: map[record.Position]bool{},
 	}
 	isRejected := findRejectedRollouts(records, channelName)
 	table.activated = slices.DeleteFunc(table.activated, func(release *record.Release) bool { return release != channel.Active && isRejected[release.Position] })
@@ -46,7 +43,7 @@ func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string,
 		table.outcomes[release.Position], table.isGood[release.Position] = outcome, outcome == OutcomeSucceeded
 	}
 	hasPlan := collectPlannedPositions(records, channelName) // A report may have ended before the last step had baked.
-	for _, past := range s.ResolvePastRollouts(channelName, slices.Collect(maps.Values(collectPastRollouts(channel, records, channelName)))) {
+	for _, past := range collectPastRollouts(channel, records, channelName) {
 		// A hook or a plan may have ended between the command's observation and its commit.
 		signed, recorded := Outcome(past.Outcome), table.outcomes[past.Release.Position]
 		hasHookFailed := recorded == OutcomeFailed && !findOutcome(&past.Release).IsFailureUnconfirmed
@@ -54,10 +51,6 @@ func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string,
 			signed == OutcomeSuperseded && findOutcome(&past.Release).HasPlanFailed || signed == OutcomeRolledBack && hasHookFailed
 		if signed != "" && !isOutdated {
 			table.outcomes[past.Release.Position], table.isGood[past.Release.Position] = signed, past.IsGood
-		}
-		if signed == OutcomeUnknown {
-			_, isPending := s.assessSurvival(channelName, past.Release.Position)
-			table.isUnprovable[past.Release.Position] = !isPending
 		}
 	}
 	for _, rollout := range s.DescribeChannel(channelName).Rollouts {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -18,6 +18,8 @@ type Plan struct {
 	StepNumber  int     `json:"step_number"`
 	IsBaking    bool    `json:"is_baking"`
 	BakeSeconds float64 `json:"bake_seconds"`
+	// ProgressTimeoutSeconds is 0 if the plan waits indefinitely for a silent server.
+	ProgressTimeoutSeconds float64 `json:"progress_timeout_seconds"`
 	// FallbackRelease is empty if no earlier release is known to be good.
 	FallbackRelease string `json:"fallback_release"`
 	RollsBack       bool   `json:"rolls_back"`
@@ -38,7 +40,8 @@ type PlanStep struct {
 
 // DescribePlan returns the progress of plan, which need not be in the record of s.
 func (s *Snapshot) DescribePlan(channelName string, plan *record.Plan) *Plan {
-	described := &Plan{StepNumber: 1, BakeSeconds: plan.BakeDuration.Seconds(), FallbackRelease: getReleaseName(plan.Fallback), RollsBack: plan.RollsBack && plan.Fallback != nil}
+	described := &Plan{StepNumber: 1, BakeSeconds: plan.BakeDuration.Seconds(), ProgressTimeoutSeconds: plan.ProgressTimeout.Seconds(),
+		FallbackRelease: getReleaseName(plan.Fallback), RollsBack: plan.RollsBack && plan.Fallback != nil}
 	for _, step := range plan.Steps {
 		described.Steps = append(described.Steps, PlanStep{Selectors: describeSelectors(step)})
 	}
@@ -84,7 +87,7 @@ func (p *Plan) describeShortage() string {
 	case p.LaterRelease != "":
 		return p.DescribeProgress() + "; activate that release if it works, publish a fix, or run rollback"
 	case p.hasReachableServer:
-		return p.DescribeProgress() + "; start the others, cordon them, or run clear-halt for those that have expired"
+		return p.DescribeProgress() + "; start the others or cordon them, or run retry-hook or activate --skip-steps"
 	default:
 		return p.DescribeStep() + " has no reachable server; start one, or run rollback and deploy with other steps"
 	}
@@ -103,7 +106,7 @@ func (p *Plan) describeActivity() string {
 	case p.LaterRelease != "":
 		return "cannot finish, since most of its servers run the later release " + p.LaterRelease
 	case p.LacksServers && p.hasReachableServer:
-		return "has the release on fewer than half of its servers"
+		return "has the release on too few of its servers"
 	case p.LacksServers:
 		return "has no reachable, uncordoned server"
 	case p.IsBaking:

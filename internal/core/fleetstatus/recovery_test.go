@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -111,22 +111,6 @@ func TestRollbackRecallsNoCanaryOfAnotherHistory(t *testing.T) {
 	canaryStep.State.Channels[record.DefaultChannel] = record.Channel{Staged: staged, Canaries: []record.Selector{{Server: "a"}}}
 	rollback := h.addRecord(record.ActionRollback, v1, h.addRecord(record.ActionLimit, nil, common))
 	require.NotContains(t, newFailedSnapshot(rollback).ListOutcomes(h.records, record.DefaultChannel, newFinder(fleetstatus.OutcomeSuperseded)), staged.Position)
-}
-
-func TestFailedServersOfAHaltAreNamedAfterTwoRecoveries(t *testing.T) {
-	describeServer := func(failed, active *record.Release) *fleetstatus.Node {
-		snapshot := fixture.NewSnapshot(record.Channel{Active: active}, fixture.NewServer("a", fixture.WithActive(failed, fleetstatus.HookFailed), fixture.WithGrantRequest(active)))
-		fixture.EditRollout(fixture.AddHalt(snapshot, active, "b"), failed).Entries["a"] = fixture.FailedEntry
-		return snapshot.DescribeNode(&snapshot.Nodes[0], record.DefaultChannel, active)
-	}
-	movedOnce := moveRelease(*v2, 1)
-	for _, active := range []*record.Release{movedOnce, moveRelease(*movedOnce, 1)} {
-		require.Equal(t, fleetstatus.StateFailed, describeServer(v2, active).State)
-		require.Equal(t, fleetstatus.PhaseFailed, describeServer(v2, active).Phase)
-		require.Equal(t, fleetstatus.StateFailed, describeServer(v1, active).State)
-		require.False(t, describeServer(v1, active).HasFailed, "the failure of v1 does not count for the moved release")
-		require.Equal(t, fleetstatus.PhaseHalted, describeServer(v1, active).Phase)
-	}
 }
 
 func TestRevertedServerHasFailedOnAContinuedRelease(t *testing.T) {

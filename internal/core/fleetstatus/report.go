@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/retention"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -92,17 +92,11 @@ type ChannelReport struct {
 	// MaxReloadPercent and MaxHookFailures are the server's flags, or zero if it has neither a hook nor a health check.
 	MaxReloadPercent, MaxHookFailures int
 	// These are as in rollout.Report.
-	AwaitedPosition, FaultRecordPosition record.Position
-	Health                               rollout.Health
-	Fault                                string
-	IsConfirmed, MayHaveLostFault        bool
-	IsRetryAfterRepair, IsCordoned       bool
-	FailureBackup                        rollout.FailureBackup
-	IsActivating, PredatesController     bool
-	// IsConfirmedWithoutPlan is as in rollout.Report.
-	IsConfirmedWithoutPlan bool
-	// SurvivedPosition is that of the newest record.PastRollout of unknown outcome whose activation has succeeded in this process, or zero.
-	SurvivedPosition record.Position
+	AwaitedPosition, LastGoodPosition, SucceededPosition record.Position
+	LastGoodRelease                                      string
+	Health                                               rollout.Health
+	BootID, HealthyPeriodID                              uint64
+	IsActivating, IsOutOfService, IsCordoned             bool
 	// FailedRelease is the name of the release at FailedPosition.
 	FailedRelease string
 	// AssignedRelease is the release that the server is to run, and FallbackRelease the one to which a revert would go.

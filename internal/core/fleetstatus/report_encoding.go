@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/retention"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -65,13 +65,12 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 			ActivePosition: record.EncodePosition(channel.ActivePosition), IsSubscribedByPattern: channel.IsSubscribedByPattern,
 			HookState: string(channel.HookState), Reason: truncateReason(channel.Reason, reasonSize),
 			HookMilliseconds: uint32(channel.HookDuration.Milliseconds()), MaxReloadPercent: uint32(channel.MaxReloadPercent),
-			Health: string(channel.Health), IsConfirmed: channel.IsConfirmed, IsConfirmedWithoutPlan: channel.IsConfirmedWithoutPlan, MaxHookFailures: new(uint32(channel.MaxHookFailures)),
+			Health: string(channel.Health), MaxHookFailures: new(uint32(channel.MaxHookFailures)),
 			IsActivating: channel.IsActivating, FailedRelease: channel.FailedRelease, AssignedRelease: channel.AssignedRelease, FallbackRelease: channel.FallbackRelease,
 			HookOutput: truncateReason(channel.HookOutput[max(0, len(channel.HookOutput)-reasonSize):], reasonSize), StateSinceUnixMilliseconds: encodeStateSince(channel.StateSince),
-			AwaitedPosition: record.EncodeOptionalPosition(channel.AwaitedPosition), SurvivedPosition: record.EncodeOptionalPosition(channel.SurvivedPosition),
-			Fault: truncateReason(channel.Fault, minReasonSize), FaultRecordPosition: record.EncodeOptionalPosition(channel.FaultRecordPosition), IsRetryAfterRepair: channel.IsRetryAfterRepair,
-			IsCordoned: channel.IsCordoned, IsPinned: channel.IsPinned, MayHaveLostFault: channel.MayHaveLostFault,
-			FailureBackup: []byte(channel.FailureBackup),
+			AwaitedPosition: record.EncodeOptionalPosition(channel.AwaitedPosition), SucceededPosition: record.EncodeOptionalPosition(channel.SucceededPosition),
+			IsCordoned: channel.IsCordoned, IsPinned: channel.IsPinned, IsOutOfService: channel.IsOutOfService, BootId: channel.BootID, HealthyPeriodId: channel.HealthyPeriodID,
+			LastGoodRelease: channel.LastGoodRelease, LastGoodPosition: record.EncodeOptionalPosition(channel.LastGoodPosition),
 		}
 		encoded.OperatorReason = truncateReason(channel.OperatorReason, reasonSize)
 		if channel.FailedPosition != (record.Position{}) { // an empty message costs the tracker as much as a full one
@@ -203,16 +202,14 @@ func DecodeActivation(channel *trackerpb.ChannelDetails) ChannelReport {
 		HookState: HookState(channel.GetHookState()), Reason: channel.GetReason(),
 		FailedPosition: record.DecodePosition(channel.GetFailedPosition()), FailureRecordPosition: record.DecodePosition(channel.GetFailureRecordPosition()),
 		HookDuration: time.Duration(channel.GetHookMilliseconds()) * time.Millisecond, MaxReloadPercent: int(min(channel.GetMaxReloadPercent(), 100)),
-		Health: rollout.Health(channel.GetHealth()), IsConfirmed: channel.GetIsConfirmed(), IsConfirmedWithoutPlan: channel.GetIsConfirmedWithoutPlan(), MaxHookFailures: int(channel.GetMaxHookFailures()),
+		Health: rollout.Health(channel.GetHealth()), MaxHookFailures: int(channel.GetMaxHookFailures()),
 		IsActivating: channel.GetIsActivating(), FailedRelease: channel.GetFailedRelease(), AssignedRelease: channel.GetAssignedRelease(), FallbackRelease: channel.GetFallbackRelease(),
 		HookOutput: channel.GetHookOutput(), StateSince: decodeStateSince(channel.GetStateSinceUnixMilliseconds()),
-		AwaitedPosition: record.DecodePosition(channel.GetAwaitedPosition()), SurvivedPosition: record.DecodePosition(channel.GetSurvivedPosition()),
-		Fault: channel.GetFault(), FaultRecordPosition: record.DecodePosition(channel.GetFaultRecordPosition()), IsRetryAfterRepair: channel.GetIsRetryAfterRepair(),
-		IsCordoned: channel.GetIsCordoned(), IsPinned: channel.GetIsPinned(), MayHaveLostFault: channel.GetMayHaveLostFault(),
-		FailureBackup: rollout.FailureBackup(channel.GetFailureBackup()),
+		AwaitedPosition: record.DecodePosition(channel.GetAwaitedPosition()), SucceededPosition: record.DecodePosition(channel.GetSucceededPosition()),
+		IsCordoned: channel.GetIsCordoned(), IsPinned: channel.GetIsPinned(), IsOutOfService: channel.GetIsOutOfService(), BootID: channel.GetBootId(), HealthyPeriodID: channel.GetHealthyPeriodId(),
+		LastGoodRelease: channel.GetLastGoodRelease(), LastGoodPosition: record.DecodePosition(channel.GetLastGoodPosition()),
 	}
 	if channel.MaxHookFailures == nil && (decoded.MaxReloadPercent > 0 || decoded.HookState != HookNone) {
-		decoded.PredatesController = true
 		decoded.MaxHookFailures, decoded.MaxReloadPercent = defaultMaxHookFailures, cmp.Or(decoded.MaxReloadPercent, defaultMaxReloadPercent)
 	}
 	if decoded.HookState == HookFailed {

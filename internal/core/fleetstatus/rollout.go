@@ -69,7 +69,7 @@ func SelectOutcome(role Role, counts map[Phase]int) Outcome {
 }
 
 func hasFailures(counts map[Phase]int) bool {
-	return counts[PhaseHalted]+counts[PhaseFailed]+counts[PhaseLost] > 0
+	return counts[PhaseHalted]+counts[PhaseFailed] > 0
 }
 
 // Rollout relates the origins and the subscribers of a channel to one of its releases.
@@ -95,8 +95,7 @@ type Rollout struct {
 	SlowestRack *Group `json:"-"`
 
 	controlled         *controlledRelease
-	silenceOutcome     Outcome // the result of applySilenceAfterSuccess
-	repeatsGoodRollout bool    // it is a rollback to a release whose last rollout was good
+	repeatsGoodRollout bool // it is a rollback to a release whose last rollout was good
 }
 
 // GetRolloutID identifies a rollout among those of its channel. It stays the same
@@ -123,7 +122,6 @@ func (s *Snapshot) DescribeRollout(channelName string, release *record.Release) 
 			servers = append(servers, controlled.describeNode(source))
 		}
 	}
-	rollout.silenceOutcome = controlled.applySilenceAfterSuccess(servers)
 	rollout.Group = *newGroup(topology.Location{}, servers, getSiteKey, getRackKey)
 	rollout.findStragglers()
 	rollout.findSlowestRack()

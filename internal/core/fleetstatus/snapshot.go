@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"

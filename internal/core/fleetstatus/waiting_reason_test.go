@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 

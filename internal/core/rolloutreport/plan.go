@@ -3,8 +3,8 @@ package rolloutreport
 import (
 	"slices"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -24,22 +24,18 @@ func (r *rollout) applyPlanFailures(snapshot *fleetstatus.Snapshot) bool {
 		if server.IsDone {
 			report.DoneCount, report.ActivatedCount = report.DoneCount-1, max(report.ActivatedCount-1, 0)
 		}
-		if failure.Cause != "" {
-			report.FailedCount++
-		}
-		server.IsDone, server.HasFailed, server.Reason = false, true, fleetstatus.DescribeFailure(failure)
+		report.FailedCount++
+		server.IsDone, server.HasFailed, server.Reason = false, true, failure.Cause
 	}
 	r.addSample(report.ActivatedCount, false)
 	return true
 }
 
-// isPlanHalted reports whether every failure that has halted the plan of state still stands. The controller resets Halt once the release is replaced.
+// isPlanHalted reports whether state has a plan that a failure has halted. The halt outlasts the replacement of the release.
 func (r *rollout) isPlanHalted(snapshot *fleetstatus.Snapshot, state *controller.Rollout) bool {
 	failures := snapshot.ListFailures(r.Key.Channel, &record.Release{Name: state.ReleaseName, Position: state.Position})
-	failures = slices.DeleteFunc(failures, func(failure controller.Failure) bool {
-		return !failure.IsHalting || !fleetstatus.IsFinalFailure(failure)
-	})
-	return state.Result == controller.ResultNone && state.HaltingCount > 0 && len(failures) >= state.HaltingCount
+	isFinal := func(failure controller.Failure) bool { return !failure.IsRetrying }
+	return state.HasPlan && state.Result == controller.ResultNone && state.IsHalted() && slices.ContainsFunc(failures, isFinal)
 }
 
 // hasPlanJustSucceeded reports whether the open rollout awaited only its bake or the controller at the last step, and has since succeeded.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
-	controller "rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -42,7 +42,7 @@ func TestReportOfRolledBackPlanNamesItsFailedServer(t *testing.T) {
 	tracker, failed := newTestTracker(t), newBakingSnapshot(0, runsV2, fixture.WithGrantRequest(v2))
 	tracker.observe(5, failed)
 	state := fixture.EditRollout(failed, v2)
-	state.Result, state.Entries["a"] = controller.ResultRolledBack, controller.Entry{Phase: controller.PhaseObserved, Cause: cause}
+	state.Result, state.Entries["a"] = controller.ResultRolledBack, controller.Entry{Phase: controller.PhaseLoaded, Cause: cause}
 	failed.State.Channels[record.DefaultChannel] = failed.State.GetChannel(record.DefaultChannel).ApplyPlanRollback()
 	tracker.observe(1, failed)
 
@@ -66,23 +66,22 @@ func TestPlanThatIsReplacedJustAfterItsSuccessHasCompleted(t *testing.T) {
 
 func TestPlanThatFailsJustBeforeItsReplacementHasFailed(t *testing.T) {
 	halting := fixture.FailedEntry
-	halting.IsHalting = true
 	retrying := halting
-	retrying.Phase, retrying.IsRetry = controller.PhaseGranted, true
+	retrying.Phase = controller.PhaseGranted
 	for name, test := range map[string]struct {
-		result       controller.Result
-		haltingCount int
-		entry        controller.Entry
-		hasFailed    bool
+		result    controller.Result
+		halt      controller.Halt
+		entry     controller.Entry
+		hasFailed bool
 	}{
-		"rollback":          {controller.ResultRolledBack, 1, halting, true},
-		"halt":              {controller.ResultNone, 1, halting, true},
-		"retry":             {controller.ResultNone, 1, retrying, false},
-		"tolerated failure": {controller.ResultNone, 0, fixture.FailedEntry, false},
+		"rollback":          {controller.ResultRolledBack, controller.HaltFailed, halting, true},
+		"halt":              {controller.ResultNone, controller.HaltFailed, halting, true},
+		"retry":             {controller.ResultNone, controller.HaltSuspended, retrying, false},
+		"tolerated failure": {controller.ResultNone, controller.HaltNone, fixture.FailedEntry, false},
 	} {
 		tracker, replaced := newTestTracker(t), newSnapshot(record.Channel{}, runsV2, runsV2)
 		state := fixture.EditRollout(replaced, v2)
-		state.Result, state.HaltingCount, state.Entries["a"] = test.result, test.haltingCount, test.entry
+		state.HasPlan, state.Result, state.Halt, state.Entries["a"] = true, test.result, test.halt, test.entry
 		tracker.observe(1, newBakingSnapshot(0, runsV2, fixture.WithGrantRequest(v2)))
 		tracker.observe(1, replaced)
 		recorded := NewOutcomeFinder(tracker.listAll())(v2)

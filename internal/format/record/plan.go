@@ -28,6 +28,8 @@ type Plan struct {
 	Steps []Step
 	// BakeDuration is how long the servers of each step, the last included, must be healthy.
 	BakeDuration time.Duration
+	// ProgressTimeout is how long a granted server may fail to be healthy and reporting. 0 waits indefinitely.
+	ProgressTimeout time.Duration
 	// MaxFailureCount and MaxFailurePercent are the failed servers that the plan tolerates; the higher applies.
 	MaxFailureCount, MaxFailurePercent int
 	// Fallback is the release of the servers that the plan has not reached, or nil.
@@ -102,7 +104,7 @@ func encodePlan(plan *Plan) *recordpb.Plan {
 	message := &recordpb.Plan{
 		ReleasePosition: EncodePosition(plan.ReleasePosition), BakeMilliseconds: plan.BakeDuration.Milliseconds(),
 		MaxFailureCount: int32(plan.MaxFailureCount), MaxFailurePercent: int32(plan.MaxFailurePercent),
-		Fallback: EncodeRelease(plan.Fallback), RollsBack: plan.RollsBack,
+		Fallback: EncodeRelease(plan.Fallback), RollsBack: plan.RollsBack, ProgressTimeoutMilliseconds: plan.ProgressTimeout.Milliseconds(),
 	}
 	for _, step := range plan.Steps {
 		message.Steps = append(message.Steps, &recordpb.Step{Selectors: encodeSelectors(step)})
@@ -116,7 +118,7 @@ func decodePlan(message *recordpb.Plan, decodeRelease func(*recordpb.Release) *R
 	}
 	plan := &Plan{
 		ReleasePosition: DecodePosition(message.GetReleasePosition()),
-		BakeDuration:    time.Duration(min(max(message.GetBakeMilliseconds(), -1), MaxBakeDuration.Milliseconds()+1)) * time.Millisecond,
+		BakeDuration:    decodePlanDuration(message.GetBakeMilliseconds()), ProgressTimeout: decodePlanDuration(message.GetProgressTimeoutMilliseconds()),
 		MaxFailureCount: int(message.GetMaxFailureCount()), MaxFailurePercent: int(message.GetMaxFailurePercent()),
 		Fallback: decodeRelease(message.GetFallback()), RollsBack: message.GetRollsBack(),
 	}
@@ -124,6 +126,11 @@ func decodePlan(message *recordpb.Plan, decodeRelease func(*recordpb.Release) *R
 		plan.Steps = append(plan.Steps, decodeSelectors(step.GetSelectors()))
 	}
 	return plan
+}
+
+// decodePlanDuration keeps an invalid value invalid, without an overflow.
+func decodePlanDuration(milliseconds int64) time.Duration {
+	return time.Duration(min(max(milliseconds, -1), MaxBakeDuration.Milliseconds()+1)) * time.Millisecond
 }
 
 // validate accepts a nil plan.
@@ -141,6 +148,8 @@ func (p *Plan) validate(recordPosition Position) error {
 		return errors.New("a step of the plan has no selector")
 	case p.BakeDuration < 0 || p.BakeDuration > MaxBakeDuration:
 		return fmt.Errorf("bake duration %s is outside 0 to %s", p.BakeDuration, MaxBakeDuration)
+	case p.ProgressTimeout < 0 || p.ProgressTimeout > MaxBakeDuration:
+		return fmt.Errorf("progress timeout %s is outside 0 to %s", p.ProgressTimeout, MaxBakeDuration)
 	case p.MaxFailureCount < 0 || p.MaxFailurePercent < 0 || p.MaxFailurePercent > 100:
 		return fmt.Errorf("the plan tolerates %d failures or %d%%, expected no negative value and at most 100%%", p.MaxFailureCount, p.MaxFailurePercent)
 	case p.Fallback != nil && (p.Fallback.IsDraft || p.Fallback.Position.Compare(p.ReleasePosition) >= 0):

@@ -312,14 +312,17 @@ type ChannelDetails struct {
 	AwaitedPosition *recordpb.Position `protobuf:"bytes,50,opt,name=awaited_position,json=awaitedPosition,proto3" json:"awaited_position,omitempty"`
 	// Empty without a health check; otherwise unknown, healthy or unhealthy.
 	Health string `protobuf:"bytes,51,opt,name=health,proto3" json:"health,omitempty"`
-	// The first crash or failed health check since the grant of the active release, and the server's record at that time.
-	Fault               string             `protobuf:"bytes,52,opt,name=fault,proto3" json:"fault,omitempty"`
-	FaultRecordPosition *recordpb.Position `protobuf:"bytes,53,opt,name=fault_record_position,json=faultRecordPosition,proto3" json:"fault_record_position,omitempty"`
-	// The controller has ended the observation of the active release.
-	IsConfirmed bool `protobuf:"varint,54,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	// The confirmation did not come under a plan of the release, so it does not show that plan's success.
-	IsConfirmedWithoutPlan bool `protobuf:"varint,130,opt,name=is_confirmed_without_plan,json=isConfirmedWithoutPlan,proto3" json:"is_confirmed_without_plan,omitempty"`
-	// Versions before the controller omit it, and are taken to have the default.
+	// Changes with each interruption of the health, and with each process.
+	HealthyPeriodId uint64 `protobuf:"fixed64,26,opt,name=healthy_period_id,json=healthyPeriodId,proto3" json:"healthy_period_id,omitempty"`
+	// Of the running kernel; 0 if it is unknown.
+	BootId uint64 `protobuf:"fixed64,27,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// From a drain or a hook until the end of the hook that restores the service.
+	IsOutOfService   bool               `protobuf:"varint,28,opt,name=is_out_of_service,json=isOutOfService,proto3" json:"is_out_of_service,omitempty"`
+	LastGoodRelease  string             `protobuf:"bytes,29,opt,name=last_good_release,json=lastGoodRelease,proto3" json:"last_good_release,omitempty"`
+	LastGoodPosition *recordpb.Position `protobuf:"bytes,30,opt,name=last_good_position,json=lastGoodPosition,proto3" json:"last_good_position,omitempty"`
+	// The last Assignment.succeeded_position that the server has stored.
+	SucceededPosition *recordpb.Position `protobuf:"bytes,31,opt,name=succeeded_position,json=succeededPosition,proto3" json:"succeeded_position,omitempty"`
+	// Stored reports of the versions before the controller omit it, and are taken to have the default.
 	MaxHookFailures *uint32 `protobuf:"varint,55,opt,name=max_hook_failures,json=maxHookFailures,proto3,oneof" json:"max_hook_failures,omitempty"`
 	// The release that the server is to run, and the one to which a revert would go.
 	AssignedRelease string `protobuf:"bytes,56,opt,name=assigned_release,json=assignedRelease,proto3" json:"assigned_release,omitempty"`
@@ -328,8 +331,6 @@ type ChannelDetails struct {
 	IsPinned bool `protobuf:"varint,160,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// The server uses the grant for awaited_position.
 	IsActivating bool `protobuf:"varint,60,opt,name=is_activating,json=isActivating,proto3" json:"is_activating,omitempty"`
-	// The server requests that grant to repeat a failed hook, since it has repaired bit rot in the active release.
-	IsRetryAfterRepair bool `protobuf:"varint,90,opt,name=is_retry_after_repair,json=isRetryAfterRepair,proto3" json:"is_retry_after_repair,omitempty"`
 	// The name of the release at failed_position.
 	FailedRelease string `protobuf:"bytes,69,opt,name=failed_release,json=failedRelease,proto3" json:"failed_release,omitempty"`
 	// When the activation, the hook state or the health last changed, by the node's clock.
@@ -338,18 +339,12 @@ type ChannelDetails struct {
 	HookOutput string `protobuf:"bytes,71,opt,name=hook_output,json=hookOutput,proto3" json:"hook_output,omitempty"`
 	// reason with the output of the failed command that it names, or empty. Only operators receive this and hook_output.
 	OperatorReason string `protobuf:"bytes,72,opt,name=operator_reason,json=operatorReason,proto3" json:"operator_reason,omitempty"`
-	// The newest past rollout of unknown outcome whose activation has succeeded in this process.
-	SurvivedPosition *recordpb.Position `protobuf:"bytes,24,opt,name=survived_position,json=survivedPosition,proto3" json:"survived_position,omitempty"`
 	// The server subscribes to the channel by a pattern, and not by its name.
 	IsSubscribedByPattern bool `protobuf:"varint,120,opt,name=is_subscribed_by_pattern,json=isSubscribedByPattern,proto3" json:"is_subscribed_by_pattern,omitempty"`
-	// The last Assignment.failure_backup that the server has stored.
-	FailureBackup []byte `protobuf:"bytes,140,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
-	// The record that the server has applied has its cordon, so health and fault may result from maintenance.
-	IsCordoned bool `protobuf:"varint,150,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
-	// A process has started on a copy of the disk, which shows no clean exit of an observed server, and no activation has succeeded since.
-	MayHaveLostFault bool `protobuf:"varint,151,opt,name=may_have_lost_fault,json=mayHaveLostFault,proto3" json:"may_have_lost_fault,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The record that the server has applied has its cordon, so health may result from maintenance.
+	IsCordoned    bool `protobuf:"varint,150,opt,name=is_cordoned,json=isCordoned,proto3" json:"is_cordoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChannelDetails) Reset() {
@@ -473,32 +468,46 @@ func (x *ChannelDetails) GetHealth() string {
 	return ""
 }
 
-func (x *ChannelDetails) GetFault() string {
+func (x *ChannelDetails) GetHealthyPeriodId() uint64 {
 	if x != nil {
-		return x.Fault
+		return x.HealthyPeriodId
+	}
+	return 0
+}
+
+func (x *ChannelDetails) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ChannelDetails) GetIsOutOfService() bool {
+	if x != nil {
+		return x.IsOutOfService
+	}
+	return false
+}
+
+func (x *ChannelDetails) GetLastGoodRelease() string {
+	if x != nil {
+		return x.LastGoodRelease
 	}
 	return ""
 }
 
-func (x *ChannelDetails) GetFaultRecordPosition() *recordpb.Position {
+func (x *ChannelDetails) GetLastGoodPosition() *recordpb.Position {
 	if x != nil {
-		return x.FaultRecordPosition
+		return x.LastGoodPosition
 	}
 	return nil
 }
 
-func (x *ChannelDetails) GetIsConfirmed() bool {
+func (x *ChannelDetails) GetSucceededPosition() *recordpb.Position {
 	if x != nil {
-		return x.IsConfirmed
+		return x.SucceededPosition
 	}
-	return false
-}
-
-func (x *ChannelDetails) GetIsConfirmedWithoutPlan() bool {
-	if x != nil {
-		return x.IsConfirmedWithoutPlan
-	}
-	return false
+	return nil
 }
 
 func (x *ChannelDetails) GetMaxHookFailures() uint32 {
@@ -536,13 +545,6 @@ func (x *ChannelDetails) GetIsActivating() bool {
 	return false
 }
 
-func (x *ChannelDetails) GetIsRetryAfterRepair() bool {
-	if x != nil {
-		return x.IsRetryAfterRepair
-	}
-	return false
-}
-
 func (x *ChannelDetails) GetFailedRelease() string {
 	if x != nil {
 		return x.FailedRelease
@@ -571,13 +573,6 @@ func (x *ChannelDetails) GetOperatorReason() string {
 	return ""
 }
 
-func (x *ChannelDetails) GetSurvivedPosition() *recordpb.Position {
-	if x != nil {
-		return x.SurvivedPosition
-	}
-	return nil
-}
-
 func (x *ChannelDetails) GetIsSubscribedByPattern() bool {
 	if x != nil {
 		return x.IsSubscribedByPattern
@@ -585,23 +580,9 @@ func (x *ChannelDetails) GetIsSubscribedByPattern() bool {
 	return false
 }
 
-func (x *ChannelDetails) GetFailureBackup() []byte {
-	if x != nil {
-		return x.FailureBackup
-	}
-	return nil
-}
-
 func (x *ChannelDetails) GetIsCordoned() bool {
 	if x != nil {
 		return x.IsCordoned
-	}
-	return false
-}
-
-func (x *ChannelDetails) GetMayHaveLostFault() bool {
-	if x != nil {
-		return x.MayHaveLostFault
 	}
 	return false
 }
@@ -1055,7 +1036,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xa7\f\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xdd\v\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -1071,29 +1052,27 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	" \x01(\rR\x10hookMilliseconds\x12,\n" +
 	"\x12max_reload_percent\x18\v \x01(\rR\x10maxReloadPercent\x12H\n" +
 	"\x10awaited_position\x182 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0fawaitedPosition\x12\x16\n" +
-	"\x06health\x183 \x01(\tR\x06health\x12\x14\n" +
-	"\x05fault\x184 \x01(\tR\x05fault\x12Q\n" +
-	"\x15fault_record_position\x185 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13faultRecordPosition\x12!\n" +
-	"\fis_confirmed\x186 \x01(\bR\visConfirmed\x12:\n" +
-	"\x19is_confirmed_without_plan\x18\x82\x01 \x01(\bR\x16isConfirmedWithoutPlan\x12/\n" +
+	"\x06health\x183 \x01(\tR\x06health\x12*\n" +
+	"\x11healthy_period_id\x18\x1a \x01(\x06R\x0fhealthyPeriodId\x12\x17\n" +
+	"\aboot_id\x18\x1b \x01(\x06R\x06bootId\x12)\n" +
+	"\x11is_out_of_service\x18\x1c \x01(\bR\x0eisOutOfService\x12*\n" +
+	"\x11last_good_release\x18\x1d \x01(\tR\x0flastGoodRelease\x12K\n" +
+	"\x12last_good_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10lastGoodPosition\x12L\n" +
+	"\x12succeeded_position\x18\x1f \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11succeededPosition\x12/\n" +
 	"\x11max_hook_failures\x187 \x01(\rH\x00R\x0fmaxHookFailures\x88\x01\x01\x12)\n" +
 	"\x10assigned_release\x188 \x01(\tR\x0fassignedRelease\x12)\n" +
 	"\x10fallback_release\x189 \x01(\tR\x0ffallbackRelease\x12\x1c\n" +
 	"\tis_pinned\x18\xa0\x01 \x01(\bR\bisPinned\x12#\n" +
-	"\ris_activating\x18< \x01(\bR\fisActivating\x121\n" +
-	"\x15is_retry_after_repair\x18Z \x01(\bR\x12isRetryAfterRepair\x12%\n" +
+	"\ris_activating\x18< \x01(\bR\fisActivating\x12%\n" +
 	"\x0efailed_release\x18E \x01(\tR\rfailedRelease\x12A\n" +
 	"\x1dstate_since_unix_milliseconds\x18F \x01(\x03R\x1astateSinceUnixMilliseconds\x12\x1f\n" +
 	"\vhook_output\x18G \x01(\tR\n" +
 	"hookOutput\x12'\n" +
-	"\x0foperator_reason\x18H \x01(\tR\x0eoperatorReason\x12J\n" +
-	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPosition\x127\n" +
-	"\x18is_subscribed_by_pattern\x18x \x01(\bR\x15isSubscribedByPattern\x12&\n" +
-	"\x0efailure_backup\x18\x8c\x01 \x01(\fR\rfailureBackup\x12 \n" +
+	"\x0foperator_reason\x18H \x01(\tR\x0eoperatorReason\x127\n" +
+	"\x18is_subscribed_by_pattern\x18x \x01(\bR\x15isSubscribedByPattern\x12 \n" +
 	"\vis_cordoned\x18\x96\x01 \x01(\bR\n" +
-	"isCordoned\x12.\n" +
-	"\x13may_have_lost_fault\x18\x97\x01 \x01(\bR\x10mayHaveLostFaultB\x14\n" +
-	"\x12_max_hook_failuresJ\x04\b\x14\x10\x18J\x04\b\x19\x10\x1a\"\xdc\x01\n" +
+	"isCordonedB\x14\n" +
+	"\x12_max_hook_failuresJ\x04\b\x14\x10\x1aJ\x04\b4\x107J\x04\bZ\x10[J\x06\b\x82\x01\x10\x83\x01J\x06\b\x8c\x01\x10\x8d\x01J\x06\b\x97\x01\x10\x98\x01\"\xdc\x01\n" +
 	"\x0eReleaseDetails\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -1171,8 +1150,8 @@ var file_internal_format_trackerpb_report_proto_depIdxs = []int32{
 	8,  // 7: rackswarm.tracker.v1.ChannelDetails.failed_position:type_name -> rackswarm.record.v1.Position
 	8,  // 8: rackswarm.tracker.v1.ChannelDetails.failure_record_position:type_name -> rackswarm.record.v1.Position
 	8,  // 9: rackswarm.tracker.v1.ChannelDetails.awaited_position:type_name -> rackswarm.record.v1.Position
-	8,  // 10: rackswarm.tracker.v1.ChannelDetails.fault_record_position:type_name -> rackswarm.record.v1.Position
-	8,  // 11: rackswarm.tracker.v1.ChannelDetails.survived_position:type_name -> rackswarm.record.v1.Position
+	8,  // 10: rackswarm.tracker.v1.ChannelDetails.last_good_position:type_name -> rackswarm.record.v1.Position
+	8,  // 11: rackswarm.tracker.v1.ChannelDetails.succeeded_position:type_name -> rackswarm.record.v1.Position
 	6,  // 12: rackswarm.tracker.v1.ReleaseTraffic.links:type_name -> rackswarm.tracker.v1.LinkCounter
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type

@@ -26,18 +26,21 @@ const (
 
 // Assignment is the controller's decision for one server in one channel. Each position is that of a release.
 type Assignment struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Channel            string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	BlockedPositions   []*recordpb.Position   `protobuf:"bytes,2,rep,name=blocked_positions,json=blockedPositions,proto3" json:"blocked_positions,omitempty"`
-	GrantedPosition    *recordpb.Position     `protobuf:"bytes,3,opt,name=granted_position,json=grantedPosition,proto3" json:"granted_position,omitempty"`
-	ConfirmedPosition  *recordpb.Position     `protobuf:"bytes,4,opt,name=confirmed_position,json=confirmedPosition,proto3" json:"confirmed_position,omitempty"`
-	RollbackPosition   *recordpb.Position     `protobuf:"bytes,5,opt,name=rollback_position,json=rollbackPosition,proto3" json:"rollback_position,omitempty"`
-	LoadedPosition     *recordpb.Position     `protobuf:"bytes,6,opt,name=loaded_position,json=loadedPosition,proto3" json:"loaded_position,omitempty"`
-	UnobservedPosition *recordpb.Position     `protobuf:"bytes,7,opt,name=unobserved_position,json=unobservedPosition,proto3" json:"unobserved_position,omitempty"`
-	// An encoded FailureBackup, which replaces the server's copy unless it is empty.
-	FailureBackup []byte `protobuf:"bytes,8,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Channel          string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	BlockedPositions []*recordpb.Position   `protobuf:"bytes,2,rep,name=blocked_positions,json=blockedPositions,proto3" json:"blocked_positions,omitempty"`
+	GrantedPosition  *recordpb.Position     `protobuf:"bytes,3,opt,name=granted_position,json=grantedPosition,proto3" json:"granted_position,omitempty"`
+	RollbackPosition *recordpb.Position     `protobuf:"bytes,5,opt,name=rollback_position,json=rollbackPosition,proto3" json:"rollback_position,omitempty"`
+	LoadedPosition   *recordpb.Position     `protobuf:"bytes,6,opt,name=loaded_position,json=loadedPosition,proto3" json:"loaded_position,omitempty"`
+	// The only target of a revert from granted_position.
+	FallbackPosition  *recordpb.Position `protobuf:"bytes,9,opt,name=fallback_position,json=fallbackPosition,proto3" json:"fallback_position,omitempty"`
+	SucceededPosition *recordpb.Position `protobuf:"bytes,10,opt,name=succeeded_position,json=succeededPosition,proto3" json:"succeeded_position,omitempty"`
+	// The activation that the controller has declared failed.
+	FailedPosition        *recordpb.Position `protobuf:"bytes,11,opt,name=failed_position,json=failedPosition,proto3" json:"failed_position,omitempty"`
+	FailureRecordPosition *recordpb.Position `protobuf:"bytes,12,opt,name=failure_record_position,json=failureRecordPosition,proto3" json:"failure_record_position,omitempty"`
+	FailureCause          string             `protobuf:"bytes,13,opt,name=failure_cause,json=failureCause,proto3" json:"failure_cause,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -91,13 +94,6 @@ func (x *Assignment) GetGrantedPosition() *recordpb.Position {
 	return nil
 }
 
-func (x *Assignment) GetConfirmedPosition() *recordpb.Position {
-	if x != nil {
-		return x.ConfirmedPosition
-	}
-	return nil
-}
-
 func (x *Assignment) GetRollbackPosition() *recordpb.Position {
 	if x != nil {
 		return x.RollbackPosition
@@ -112,18 +108,39 @@ func (x *Assignment) GetLoadedPosition() *recordpb.Position {
 	return nil
 }
 
-func (x *Assignment) GetUnobservedPosition() *recordpb.Position {
+func (x *Assignment) GetFallbackPosition() *recordpb.Position {
 	if x != nil {
-		return x.UnobservedPosition
+		return x.FallbackPosition
 	}
 	return nil
 }
 
-func (x *Assignment) GetFailureBackup() []byte {
+func (x *Assignment) GetSucceededPosition() *recordpb.Position {
 	if x != nil {
-		return x.FailureBackup
+		return x.SucceededPosition
 	}
 	return nil
+}
+
+func (x *Assignment) GetFailedPosition() *recordpb.Position {
+	if x != nil {
+		return x.FailedPosition
+	}
+	return nil
+}
+
+func (x *Assignment) GetFailureRecordPosition() *recordpb.Position {
+	if x != nil {
+		return x.FailureRecordPosition
+	}
+	return nil
+}
+
+func (x *Assignment) GetFailureCause() string {
+	if x != nil {
+		return x.FailureCause
+	}
+	return ""
 }
 
 // Assignments replaces all that a tracker has sent to a server before.
@@ -194,33 +211,23 @@ type RolloutEntry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// 0 deletes the entry.
-	Phase          uint32             `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	Presence       uint32             `protobuf:"varint,3,opt,name=presence,proto3" json:"presence,omitempty"`
-	Site           string             `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
-	Rack           string             `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
-	Cause          string             `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
-	RecordPosition *recordpb.Position `protobuf:"bytes,7,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
-	IsCanary       bool               `protobuf:"varint,8,opt,name=is_canary,json=isCanary,proto3" json:"is_canary,omitempty"`
-	IsLate         bool               `protobuf:"varint,9,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
-	IsExempt       bool               `protobuf:"varint,10,opt,name=is_exempt,json=isExempt,proto3" json:"is_exempt,omitempty"`
-	IsRetry        bool               `protobuf:"varint,11,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	IsSelfGranted  bool               `protobuf:"varint,13,opt,name=is_self_granted,json=isSelfGranted,proto3" json:"is_self_granted,omitempty"`
-	HadRelease     bool               `protobuf:"varint,14,opt,name=had_release,json=hadRelease,proto3" json:"had_release,omitempty"`
-	HasSwitched    bool               `protobuf:"varint,15,opt,name=has_switched,json=hasSwitched,proto3" json:"has_switched,omitempty"`
-	HasLostDisk    bool               `protobuf:"varint,16,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
-	Labels         string             `protobuf:"bytes,17,opt,name=labels,proto3" json:"labels,omitempty"`
-	HasJoined      bool               `protobuf:"varint,18,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
-	// The failure is one of RolloutChange.halting_count.
-	IsHalting        bool   `protobuf:"varint,19,opt,name=is_halting,json=isHalting,proto3" json:"is_halting,omitempty"`
-	ReplacementCount uint32 `protobuf:"varint,20,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
-	// Only a FailureBackup shows that the server is lost.
-	IsRestoredSilence bool `protobuf:"varint,21,opt,name=is_restored_silence,json=isRestoredSilence,proto3" json:"is_restored_silence,omitempty"`
-	// The last report of the server had may_have_lost_fault.
-	HasReportedRestore bool `protobuf:"varint,22,opt,name=has_reported_restore,json=hasReportedRestore,proto3" json:"has_reported_restore,omitempty"`
-	// record_position of a retry that has ended without a result.
-	RevokedRetryPosition *recordpb.Position `protobuf:"bytes,30,opt,name=revoked_retry_position,json=revokedRetryPosition,proto3" json:"revoked_retry_position,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Phase                        uint32             `protobuf:"varint,31,opt,name=phase,proto3" json:"phase,omitempty"`
+	Site                         string             `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	Rack                         string             `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
+	StepIndex                    uint32             `protobuf:"varint,32,opt,name=step_index,json=stepIndex,proto3" json:"step_index,omitempty"`
+	Cause                        string             `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
+	RecordPosition               *recordpb.Position `protobuf:"bytes,7,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
+	FallbackPosition             *recordpb.Position `protobuf:"bytes,33,opt,name=fallback_position,json=fallbackPosition,proto3" json:"fallback_position,omitempty"`
+	BootId                       uint64             `protobuf:"fixed64,34,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	StalledSinceUnixMilliseconds int64              `protobuf:"varint,35,opt,name=stalled_since_unix_milliseconds,json=stalledSinceUnixMilliseconds,proto3" json:"stalled_since_unix_milliseconds,omitempty"`
+	IsCanary                     bool               `protobuf:"varint,8,opt,name=is_canary,json=isCanary,proto3" json:"is_canary,omitempty"`
+	IsLate                       bool               `protobuf:"varint,9,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	IsExempt                     bool               `protobuf:"varint,10,opt,name=is_exempt,json=isExempt,proto3" json:"is_exempt,omitempty"`
+	// Only a state of the fifth or sixth version has these, instead of phase.
+	V6Phase       uint32 `protobuf:"varint,2,opt,name=v6_phase,json=v6Phase,proto3" json:"v6_phase,omitempty"`
+	V6Presence    uint32 `protobuf:"varint,3,opt,name=v6_presence,json=v6Presence,proto3" json:"v6_presence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RolloutEntry) Reset() {
@@ -267,13 +274,6 @@ func (x *RolloutEntry) GetPhase() uint32 {
 	return 0
 }
 
-func (x *RolloutEntry) GetPresence() uint32 {
-	if x != nil {
-		return x.Presence
-	}
-	return 0
-}
-
 func (x *RolloutEntry) GetSite() string {
 	if x != nil {
 		return x.Site
@@ -288,6 +288,13 @@ func (x *RolloutEntry) GetRack() string {
 	return ""
 }
 
+func (x *RolloutEntry) GetStepIndex() uint32 {
+	if x != nil {
+		return x.StepIndex
+	}
+	return 0
+}
+
 func (x *RolloutEntry) GetCause() string {
 	if x != nil {
 		return x.Cause
@@ -300,6 +307,27 @@ func (x *RolloutEntry) GetRecordPosition() *recordpb.Position {
 		return x.RecordPosition
 	}
 	return nil
+}
+
+func (x *RolloutEntry) GetFallbackPosition() *recordpb.Position {
+	if x != nil {
+		return x.FallbackPosition
+	}
+	return nil
+}
+
+func (x *RolloutEntry) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *RolloutEntry) GetStalledSinceUnixMilliseconds() int64 {
+	if x != nil {
+		return x.StalledSinceUnixMilliseconds
+	}
+	return 0
 }
 
 func (x *RolloutEntry) GetIsCanary() bool {
@@ -323,88 +351,18 @@ func (x *RolloutEntry) GetIsExempt() bool {
 	return false
 }
 
-func (x *RolloutEntry) GetIsRetry() bool {
+func (x *RolloutEntry) GetV6Phase() uint32 {
 	if x != nil {
-		return x.IsRetry
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetIsSelfGranted() bool {
-	if x != nil {
-		return x.IsSelfGranted
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetHadRelease() bool {
-	if x != nil {
-		return x.HadRelease
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetHasSwitched() bool {
-	if x != nil {
-		return x.HasSwitched
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetHasLostDisk() bool {
-	if x != nil {
-		return x.HasLostDisk
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetLabels() string {
-	if x != nil {
-		return x.Labels
-	}
-	return ""
-}
-
-func (x *RolloutEntry) GetHasJoined() bool {
-	if x != nil {
-		return x.HasJoined
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetIsHalting() bool {
-	if x != nil {
-		return x.IsHalting
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetReplacementCount() uint32 {
-	if x != nil {
-		return x.ReplacementCount
+		return x.V6Phase
 	}
 	return 0
 }
 
-func (x *RolloutEntry) GetIsRestoredSilence() bool {
+func (x *RolloutEntry) GetV6Presence() uint32 {
 	if x != nil {
-		return x.IsRestoredSilence
+		return x.V6Presence
 	}
-	return false
-}
-
-func (x *RolloutEntry) GetHasReportedRestore() bool {
-	if x != nil {
-		return x.HasReportedRestore
-	}
-	return false
-}
-
-func (x *RolloutEntry) GetRevokedRetryPosition() *recordpb.Position {
-	if x != nil {
-		return x.RevokedRetryPosition
-	}
-	return nil
+	return 0
 }
 
 type RackHalt struct {
@@ -469,25 +427,26 @@ func (x *RackHalt) GetHalt() uint32 {
 
 // RolloutChange has every field of a rollout, but only the entries that have changed.
 type RolloutChange struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Position            *recordpb.Position     `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	ReleaseName         string                 `protobuf:"bytes,2,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
-	Result              uint32                 `protobuf:"varint,3,opt,name=result,proto3" json:"result,omitempty"`
-	StepIndex           uint32                 `protobuf:"varint,4,opt,name=step_index,json=stepIndex,proto3" json:"step_index,omitempty"`
-	IsBaking            bool                   `protobuf:"varint,5,opt,name=is_baking,json=isBaking,proto3" json:"is_baking,omitempty"`
-	Halt                uint32                 `protobuf:"varint,6,opt,name=halt,proto3" json:"halt,omitempty"`
-	RackHalts           []*RackHalt            `protobuf:"bytes,7,rep,name=rack_halts,json=rackHalts,proto3" json:"rack_halts,omitempty"`
-	InheritsFailures    bool                   `protobuf:"varint,8,opt,name=inherits_failures,json=inheritsFailures,proto3" json:"inherits_failures,omitempty"`
-	Entries             []*RolloutEntry        `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
-	PredatesCluster     bool                   `protobuf:"varint,10,opt,name=predates_cluster,json=predatesCluster,proto3" json:"predates_cluster,omitempty"`
-	HaltClearedPosition *recordpb.Position     `protobuf:"bytes,11,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
-	LacksHistory        bool                   `protobuf:"varint,12,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
-	MissingCount        uint32                 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	ToleratedCount      uint32                 `protobuf:"varint,14,opt,name=tolerated_count,json=toleratedCount,proto3" json:"tolerated_count,omitempty"`
-	PredatesController  bool                   `protobuf:"varint,15,opt,name=predates_controller,json=predatesController,proto3" json:"predates_controller,omitempty"`
-	HaltingCount        uint32                 `protobuf:"varint,16,opt,name=halting_count,json=haltingCount,proto3" json:"halting_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Position    *recordpb.Position     `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	ReleaseName string                 `protobuf:"bytes,2,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
+	Result      uint32                 `protobuf:"varint,3,opt,name=result,proto3" json:"result,omitempty"`
+	StepIndex   uint32                 `protobuf:"varint,4,opt,name=step_index,json=stepIndex,proto3" json:"step_index,omitempty"`
+	IsBaking    bool                   `protobuf:"varint,5,opt,name=is_baking,json=isBaking,proto3" json:"is_baking,omitempty"`
+	Halt        uint32                 `protobuf:"varint,6,opt,name=halt,proto3" json:"halt,omitempty"`
+	RackHalts   []*RackHalt            `protobuf:"bytes,7,rep,name=rack_halts,json=rackHalts,proto3" json:"rack_halts,omitempty"`
+	Entries     []*RolloutEntry        `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	// entries has all of them.
+	ReplacesEntries bool   `protobuf:"varint,17,opt,name=replaces_entries,json=replacesEntries,proto3" json:"replaces_entries,omitempty"`
+	MissingCount    uint32 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	ToleratedCount  uint32 `protobuf:"varint,14,opt,name=tolerated_count,json=toleratedCount,proto3" json:"tolerated_count,omitempty"`
+	FailureCount    uint32 `protobuf:"varint,18,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	LacksHistory    bool   `protobuf:"varint,19,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	HasPlan         bool   `protobuf:"varint,20,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
+	// Only in a state of the fifth or sixth version: the failures of earlier rollouts with release_name count too.
+	V6InheritsFailures bool `protobuf:"varint,8,opt,name=v6_inherits_failures,json=v6InheritsFailures,proto3" json:"v6_inherits_failures,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RolloutChange) Reset() {
@@ -569,13 +528,6 @@ func (x *RolloutChange) GetRackHalts() []*RackHalt {
 	return nil
 }
 
-func (x *RolloutChange) GetInheritsFailures() bool {
-	if x != nil {
-		return x.InheritsFailures
-	}
-	return false
-}
-
 func (x *RolloutChange) GetEntries() []*RolloutEntry {
 	if x != nil {
 		return x.Entries
@@ -583,23 +535,9 @@ func (x *RolloutChange) GetEntries() []*RolloutEntry {
 	return nil
 }
 
-func (x *RolloutChange) GetPredatesCluster() bool {
+func (x *RolloutChange) GetReplacesEntries() bool {
 	if x != nil {
-		return x.PredatesCluster
-	}
-	return false
-}
-
-func (x *RolloutChange) GetHaltClearedPosition() *recordpb.Position {
-	if x != nil {
-		return x.HaltClearedPosition
-	}
-	return nil
-}
-
-func (x *RolloutChange) GetLacksHistory() bool {
-	if x != nil {
-		return x.LacksHistory
+		return x.ReplacesEntries
 	}
 	return false
 }
@@ -618,26 +556,39 @@ func (x *RolloutChange) GetToleratedCount() uint32 {
 	return 0
 }
 
-func (x *RolloutChange) GetPredatesController() bool {
+func (x *RolloutChange) GetFailureCount() uint32 {
 	if x != nil {
-		return x.PredatesController
-	}
-	return false
-}
-
-func (x *RolloutChange) GetHaltingCount() uint32 {
-	if x != nil {
-		return x.HaltingCount
+		return x.FailureCount
 	}
 	return 0
 }
 
-// LoadedPosition is the last successful activation of a server, if no RolloutEntry shows it.
+func (x *RolloutChange) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
+	}
+	return false
+}
+
+func (x *RolloutChange) GetHasPlan() bool {
+	if x != nil {
+		return x.HasPlan
+	}
+	return false
+}
+
+func (x *RolloutChange) GetV6InheritsFailures() bool {
+	if x != nil {
+		return x.V6InheritsFailures
+	}
+	return false
+}
+
+// LoadedPosition is the last successful activation of a server in a state of the fifth or sixth version, if no RolloutEntry shows it.
 type LoadedPosition struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	// Its absence deletes the value.
-	Position      *recordpb.Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeName      string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Position      *recordpb.Position     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,13 +644,9 @@ type ChannelChange struct {
 	HaltClearedPosition *recordpb.Position     `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
 	RollbackPosition    *recordpb.Position     `protobuf:"bytes,3,opt,name=rollback_position,json=rollbackPosition,proto3" json:"rollback_position,omitempty"`
 	Rollouts            []*RolloutChange       `protobuf:"bytes,4,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
-	UnobservedPosition  *recordpb.Position     `protobuf:"bytes,5,opt,name=unobserved_position,json=unobservedPosition,proto3" json:"unobserved_position,omitempty"`
-	// Only those that have changed.
-	LoadedPositions []*LoadedPosition `protobuf:"bytes,6,rep,name=loaded_positions,json=loadedPositions,proto3" json:"loaded_positions,omitempty"`
-	// An encoded FailureBackup.
-	FailureBackup []byte `protobuf:"bytes,7,opt,name=failure_backup,json=failureBackup,proto3" json:"failure_backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	V6LoadedPositions   []*LoadedPosition      `protobuf:"bytes,6,rep,name=v6_loaded_positions,json=v6LoadedPositions,proto3" json:"v6_loaded_positions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ChannelChange) Reset() {
@@ -760,88 +707,9 @@ func (x *ChannelChange) GetRollouts() []*RolloutChange {
 	return nil
 }
 
-func (x *ChannelChange) GetUnobservedPosition() *recordpb.Position {
+func (x *ChannelChange) GetV6LoadedPositions() []*LoadedPosition {
 	if x != nil {
-		return x.UnobservedPosition
-	}
-	return nil
-}
-
-func (x *ChannelChange) GetLoadedPositions() []*LoadedPosition {
-	if x != nil {
-		return x.LoadedPositions
-	}
-	return nil
-}
-
-func (x *ChannelChange) GetFailureBackup() []byte {
-	if x != nil {
-		return x.FailureBackup
-	}
-	return nil
-}
-
-// FailureBackup has the definite failures behind the halts of a channel, and the step of its plan. Every server stores and reports a copy.
-type FailureBackup struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Grows whenever a failure, a plan or a success leaves the backup.
-	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A later clear-halt ends the failures.
-	HaltClearedPosition *recordpb.Position `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
-	// Each has its position, and the step_index of a running plan. A success has release_name, result and tolerated_count.
-	// Failures have release_name, inherits_failures, halt_cleared_position, halting_count and entries. An entry's cause is empty or "-".
-	Rollouts      []*RolloutChange `protobuf:"bytes,3,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FailureBackup) Reset() {
-	*x = FailureBackup{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FailureBackup) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FailureBackup) ProtoMessage() {}
-
-func (x *FailureBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FailureBackup.ProtoReflect.Descriptor instead.
-func (*FailureBackup) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *FailureBackup) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *FailureBackup) GetHaltClearedPosition() *recordpb.Position {
-	if x != nil {
-		return x.HaltClearedPosition
-	}
-	return nil
-}
-
-func (x *FailureBackup) GetRollouts() []*RolloutChange {
-	if x != nil {
-		return x.Rollouts
+		return x.V6LoadedPositions
 	}
 	return nil
 }
@@ -854,13 +722,15 @@ type ControllerChange struct {
 	Version        uint64             `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	RecordPosition *recordpb.Position `protobuf:"bytes,3,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	Channels       []*ChannelChange   `protobuf:"bytes,4,rep,name=channels,proto3" json:"channels,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The state may lack committed changes.
+	IsIncomplete  bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerChange) Reset() {
 	*x = ControllerChange{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +742,7 @@ func (x *ControllerChange) String() string {
 func (*ControllerChange) ProtoMessage() {}
 
 func (x *ControllerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +755,7 @@ func (x *ControllerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerChange.ProtoReflect.Descriptor instead.
 func (*ControllerChange) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{8}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerChange) GetBaseVersion() uint64 {
@@ -916,6 +786,13 @@ func (x *ControllerChange) GetChannels() []*ChannelChange {
 	return nil
 }
 
+func (x *ControllerChange) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 // ControllerEntry is an entry of the Raft log.
 type ControllerEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -928,7 +805,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +817,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +830,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{9}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerEntry) GetContributorAddress() string {
@@ -982,7 +859,7 @@ type ControllerSnapshot struct {
 
 func (x *ControllerSnapshot) Reset() {
 	*x = ControllerSnapshot{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +871,7 @@ func (x *ControllerSnapshot) String() string {
 func (*ControllerSnapshot) ProtoMessage() {}
 
 func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +884,7 @@ func (x *ControllerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSnapshot.ProtoReflect.Descriptor instead.
 func (*ControllerSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{10}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerSnapshot) GetState() *ControllerChange {
@@ -1042,7 +919,7 @@ type ControllerFile struct {
 
 func (x *ControllerFile) Reset() {
 	*x = ControllerFile{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +931,7 @@ func (x *ControllerFile) String() string {
 func (*ControllerFile) ProtoMessage() {}
 
 func (x *ControllerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +944,7 @@ func (x *ControllerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerFile.ProtoReflect.Descriptor instead.
 func (*ControllerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{11}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerFile) GetFormatVersion() uint32 {
@@ -1101,7 +978,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +990,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_rollout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1003,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{12}
+	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayRequest) GetNodeNames() []string {
@@ -1161,52 +1038,47 @@ var File_internal_format_trackerpb_rollout_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/rollout.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\x95\x04\n" +
+	"'internal/format/trackerpb/rollout.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xc0\x05\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12J\n" +
 	"\x11blocked_positions\x18\x02 \x03(\v2\x1d.rackswarm.record.v1.PositionR\x10blockedPositions\x12H\n" +
-	"\x10granted_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0fgrantedPosition\x12L\n" +
-	"\x12confirmed_position\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11confirmedPosition\x12J\n" +
+	"\x10granted_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0fgrantedPosition\x12J\n" +
 	"\x11rollback_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10rollbackPosition\x12F\n" +
-	"\x0floaded_position\x18\x06 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eloadedPosition\x12N\n" +
-	"\x13unobserved_position\x18\a \x01(\v2\x1d.rackswarm.record.v1.PositionR\x12unobservedPosition\x12%\n" +
-	"\x0efailure_backup\x18\b \x01(\fR\rfailureBackup\"\x86\x01\n" +
+	"\x0floaded_position\x18\x06 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eloadedPosition\x12J\n" +
+	"\x11fallback_position\x18\t \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10fallbackPosition\x12L\n" +
+	"\x12succeeded_position\x18\n" +
+	" \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11succeededPosition\x12F\n" +
+	"\x0ffailed_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0efailedPosition\x12U\n" +
+	"\x17failure_record_position\x18\f \x01(\v2\x1d.rackswarm.record.v1.PositionR\x15failureRecordPosition\x12#\n" +
+	"\rfailure_cause\x18\r \x01(\tR\ffailureCauseJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x86\x01\n" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xa1\x06\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xad\x04\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
-	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
-	"\bpresence\x18\x03 \x01(\rR\bpresence\x12\x12\n" +
+	"\x05phase\x18\x1f \x01(\rR\x05phase\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x12\n" +
-	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x14\n" +
+	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x1d\n" +
+	"\n" +
+	"step_index\x18  \x01(\rR\tstepIndex\x12\x14\n" +
 	"\x05cause\x18\x06 \x01(\tR\x05cause\x12F\n" +
-	"\x0frecord_position\x18\a \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12\x1b\n" +
+	"\x0frecord_position\x18\a \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12J\n" +
+	"\x11fallback_position\x18! \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10fallbackPosition\x12\x17\n" +
+	"\aboot_id\x18\" \x01(\x06R\x06bootId\x12E\n" +
+	"\x1fstalled_since_unix_milliseconds\x18# \x01(\x03R\x1cstalledSinceUnixMilliseconds\x12\x1b\n" +
 	"\tis_canary\x18\b \x01(\bR\bisCanary\x12\x17\n" +
 	"\ais_late\x18\t \x01(\bR\x06isLate\x12\x1b\n" +
 	"\tis_exempt\x18\n" +
 	" \x01(\bR\bisExempt\x12\x19\n" +
-	"\bis_retry\x18\v \x01(\bR\aisRetry\x12&\n" +
-	"\x0fis_self_granted\x18\r \x01(\bR\risSelfGranted\x12\x1f\n" +
-	"\vhad_release\x18\x0e \x01(\bR\n" +
-	"hadRelease\x12!\n" +
-	"\fhas_switched\x18\x0f \x01(\bR\vhasSwitched\x12\"\n" +
-	"\rhas_lost_disk\x18\x10 \x01(\bR\vhasLostDisk\x12\x16\n" +
-	"\x06labels\x18\x11 \x01(\tR\x06labels\x12\x1d\n" +
-	"\n" +
-	"has_joined\x18\x12 \x01(\bR\thasJoined\x12\x1d\n" +
-	"\n" +
-	"is_halting\x18\x13 \x01(\bR\tisHalting\x12+\n" +
-	"\x11replacement_count\x18\x14 \x01(\rR\x10replacementCount\x12.\n" +
-	"\x13is_restored_silence\x18\x15 \x01(\bR\x11isRestoredSilence\x120\n" +
-	"\x14has_reported_restore\x18\x16 \x01(\bR\x12hasReportedRestore\x12S\n" +
-	"\x16revoked_retry_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x14revokedRetryPositionJ\x04\b\f\x10\r\"F\n" +
+	"\bv6_phase\x18\x02 \x01(\rR\av6Phase\x12\x1f\n" +
+	"\vv6_presence\x18\x03 \x01(\rR\n" +
+	"v6PresenceJ\x04\b\v\x10\x17J\x04\b\x1e\x10\x1f\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xc6\x05\n" +
+	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xf4\x04\n" +
 	"\rRolloutChange\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12\x16\n" +
@@ -1216,37 +1088,31 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\tis_baking\x18\x05 \x01(\bR\bisBaking\x12\x12\n" +
 	"\x04halt\x18\x06 \x01(\rR\x04halt\x12=\n" +
 	"\n" +
-	"rack_halts\x18\a \x03(\v2\x1e.rackswarm.tracker.v1.RackHaltR\trackHalts\x12+\n" +
-	"\x11inherits_failures\x18\b \x01(\bR\x10inheritsFailures\x12<\n" +
+	"rack_halts\x18\a \x03(\v2\x1e.rackswarm.tracker.v1.RackHaltR\trackHalts\x12<\n" +
 	"\aentries\x18\t \x03(\v2\".rackswarm.tracker.v1.RolloutEntryR\aentries\x12)\n" +
-	"\x10predates_cluster\x18\n" +
-	" \x01(\bR\x0fpredatesCluster\x12Q\n" +
-	"\x15halt_cleared_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12#\n" +
-	"\rlacks_history\x18\f \x01(\bR\flacksHistory\x12#\n" +
+	"\x10replaces_entries\x18\x11 \x01(\bR\x0freplacesEntries\x12#\n" +
 	"\rmissing_count\x18\r \x01(\rR\fmissingCount\x12'\n" +
-	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\x12/\n" +
-	"\x13predates_controller\x18\x0f \x01(\bR\x12predatesController\x12#\n" +
-	"\rhalting_count\x18\x10 \x01(\rR\fhaltingCount\"h\n" +
+	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\x12#\n" +
+	"\rfailure_count\x18\x12 \x01(\rR\ffailureCount\x12#\n" +
+	"\rlacks_history\x18\x13 \x01(\bR\flacksHistory\x12\x19\n" +
+	"\bhas_plan\x18\x14 \x01(\bR\ahasPlan\x120\n" +
+	"\x14v6_inherits_failures\x18\b \x01(\bR\x12v6InheritsFailuresJ\x04\b\n" +
+	"\x10\rJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\"h\n" +
 	"\x0eLoadedPosition\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xcb\x03\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xe5\x02\n" +
 	"\rChannelChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12Q\n" +
 	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12J\n" +
 	"\x11rollback_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10rollbackPosition\x12?\n" +
-	"\brollouts\x18\x04 \x03(\v2#.rackswarm.tracker.v1.RolloutChangeR\brollouts\x12N\n" +
-	"\x13unobserved_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x12unobservedPosition\x12O\n" +
-	"\x10loaded_positions\x18\x06 \x03(\v2$.rackswarm.tracker.v1.LoadedPositionR\x0floadedPositions\x12%\n" +
-	"\x0efailure_backup\x18\a \x01(\fR\rfailureBackup\"\xb9\x01\n" +
-	"\rFailureBackup\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12Q\n" +
-	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12?\n" +
-	"\brollouts\x18\x03 \x03(\v2#.rackswarm.tracker.v1.RolloutChangeR\brollouts\"\xd8\x01\n" +
+	"\brollouts\x18\x04 \x03(\v2#.rackswarm.tracker.v1.RolloutChangeR\brollouts\x12T\n" +
+	"\x13v6_loaded_positions\x18\x06 \x03(\v2$.rackswarm.tracker.v1.LoadedPositionR\x11v6LoadedPositionsJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xfd\x01\n" +
 	"\x10ControllerChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12F\n" +
 	"\x0frecord_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12?\n" +
-	"\bchannels\x18\x04 \x03(\v2#.rackswarm.tracker.v1.ChannelChangeR\bchannels\"\x82\x01\n" +
+	"\bchannels\x18\x04 \x03(\v2#.rackswarm.tracker.v1.ChannelChangeR\bchannels\x12#\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"\x82\x01\n" +
 	"\x0fControllerEntry\x12/\n" +
 	"\x13contributor_address\x18\x01 \x01(\tR\x12contributorAddress\x12>\n" +
 	"\x06change\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x06change\"\xa6\x01\n" +
@@ -1277,7 +1143,7 @@ func file_internal_format_trackerpb_rollout_proto_rawDescGZIP() []byte {
 	return file_internal_format_trackerpb_rollout_proto_rawDescData
 }
 
-var file_internal_format_trackerpb_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_format_trackerpb_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_format_trackerpb_rollout_proto_goTypes = []any{
 	(*Assignment)(nil),         // 0: rackswarm.tracker.v1.Assignment
 	(*Assignments)(nil),        // 1: rackswarm.tracker.v1.Assignments
@@ -1286,46 +1152,43 @@ var file_internal_format_trackerpb_rollout_proto_goTypes = []any{
 	(*RolloutChange)(nil),      // 4: rackswarm.tracker.v1.RolloutChange
 	(*LoadedPosition)(nil),     // 5: rackswarm.tracker.v1.LoadedPosition
 	(*ChannelChange)(nil),      // 6: rackswarm.tracker.v1.ChannelChange
-	(*FailureBackup)(nil),      // 7: rackswarm.tracker.v1.FailureBackup
-	(*ControllerChange)(nil),   // 8: rackswarm.tracker.v1.ControllerChange
-	(*ControllerEntry)(nil),    // 9: rackswarm.tracker.v1.ControllerEntry
-	(*ControllerSnapshot)(nil), // 10: rackswarm.tracker.v1.ControllerSnapshot
-	(*ControllerFile)(nil),     // 11: rackswarm.tracker.v1.ControllerFile
-	(*RelayRequest)(nil),       // 12: rackswarm.tracker.v1.RelayRequest
-	(*recordpb.Position)(nil),  // 13: rackswarm.record.v1.Position
+	(*ControllerChange)(nil),   // 7: rackswarm.tracker.v1.ControllerChange
+	(*ControllerEntry)(nil),    // 8: rackswarm.tracker.v1.ControllerEntry
+	(*ControllerSnapshot)(nil), // 9: rackswarm.tracker.v1.ControllerSnapshot
+	(*ControllerFile)(nil),     // 10: rackswarm.tracker.v1.ControllerFile
+	(*RelayRequest)(nil),       // 11: rackswarm.tracker.v1.RelayRequest
+	(*recordpb.Position)(nil),  // 12: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_rollout_proto_depIdxs = []int32{
-	13, // 0: rackswarm.tracker.v1.Assignment.blocked_positions:type_name -> rackswarm.record.v1.Position
-	13, // 1: rackswarm.tracker.v1.Assignment.granted_position:type_name -> rackswarm.record.v1.Position
-	13, // 2: rackswarm.tracker.v1.Assignment.confirmed_position:type_name -> rackswarm.record.v1.Position
-	13, // 3: rackswarm.tracker.v1.Assignment.rollback_position:type_name -> rackswarm.record.v1.Position
-	13, // 4: rackswarm.tracker.v1.Assignment.loaded_position:type_name -> rackswarm.record.v1.Position
-	13, // 5: rackswarm.tracker.v1.Assignment.unobserved_position:type_name -> rackswarm.record.v1.Position
-	0,  // 6: rackswarm.tracker.v1.Assignments.assignments:type_name -> rackswarm.tracker.v1.Assignment
-	13, // 7: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
-	13, // 8: rackswarm.tracker.v1.RolloutEntry.revoked_retry_position:type_name -> rackswarm.record.v1.Position
-	13, // 9: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
-	3,  // 10: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
-	2,  // 11: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
-	13, // 12: rackswarm.tracker.v1.RolloutChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	13, // 13: rackswarm.tracker.v1.LoadedPosition.position:type_name -> rackswarm.record.v1.Position
-	13, // 14: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	13, // 15: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
-	4,  // 16: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
-	13, // 17: rackswarm.tracker.v1.ChannelChange.unobserved_position:type_name -> rackswarm.record.v1.Position
-	5,  // 18: rackswarm.tracker.v1.ChannelChange.loaded_positions:type_name -> rackswarm.tracker.v1.LoadedPosition
-	13, // 19: rackswarm.tracker.v1.FailureBackup.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	4,  // 20: rackswarm.tracker.v1.FailureBackup.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
-	13, // 21: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
-	6,  // 22: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
-	8,  // 23: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
-	8,  // 24: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	8,  // 25: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 0: rackswarm.tracker.v1.Assignment.blocked_positions:type_name -> rackswarm.record.v1.Position
+	12, // 1: rackswarm.tracker.v1.Assignment.granted_position:type_name -> rackswarm.record.v1.Position
+	12, // 2: rackswarm.tracker.v1.Assignment.rollback_position:type_name -> rackswarm.record.v1.Position
+	12, // 3: rackswarm.tracker.v1.Assignment.loaded_position:type_name -> rackswarm.record.v1.Position
+	12, // 4: rackswarm.tracker.v1.Assignment.fallback_position:type_name -> rackswarm.record.v1.Position
+	12, // 5: rackswarm.tracker.v1.Assignment.succeeded_position:type_name -> rackswarm.record.v1.Position
+	12, // 6: rackswarm.tracker.v1.Assignment.failed_position:type_name -> rackswarm.record.v1.Position
+	12, // 7: rackswarm.tracker.v1.Assignment.failure_record_position:type_name -> rackswarm.record.v1.Position
+	0,  // 8: rackswarm.tracker.v1.Assignments.assignments:type_name -> rackswarm.tracker.v1.Assignment
+	12, // 9: rackswarm.tracker.v1.RolloutEntry.record_position:type_name -> rackswarm.record.v1.Position
+	12, // 10: rackswarm.tracker.v1.RolloutEntry.fallback_position:type_name -> rackswarm.record.v1.Position
+	12, // 11: rackswarm.tracker.v1.RolloutChange.position:type_name -> rackswarm.record.v1.Position
+	3,  // 12: rackswarm.tracker.v1.RolloutChange.rack_halts:type_name -> rackswarm.tracker.v1.RackHalt
+	2,  // 13: rackswarm.tracker.v1.RolloutChange.entries:type_name -> rackswarm.tracker.v1.RolloutEntry
+	12, // 14: rackswarm.tracker.v1.LoadedPosition.position:type_name -> rackswarm.record.v1.Position
+	12, // 15: rackswarm.tracker.v1.ChannelChange.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	12, // 16: rackswarm.tracker.v1.ChannelChange.rollback_position:type_name -> rackswarm.record.v1.Position
+	4,  // 17: rackswarm.tracker.v1.ChannelChange.rollouts:type_name -> rackswarm.tracker.v1.RolloutChange
+	5,  // 18: rackswarm.tracker.v1.ChannelChange.v6_loaded_positions:type_name -> rackswarm.tracker.v1.LoadedPosition
+	12, // 19: rackswarm.tracker.v1.ControllerChange.record_position:type_name -> rackswarm.record.v1.Position
+	6,  // 20: rackswarm.tracker.v1.ControllerChange.channels:type_name -> rackswarm.tracker.v1.ChannelChange
+	7,  // 21: rackswarm.tracker.v1.ControllerEntry.change:type_name -> rackswarm.tracker.v1.ControllerChange
+	7,  // 22: rackswarm.tracker.v1.ControllerSnapshot.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	7,  // 23: rackswarm.tracker.v1.ControllerFile.state:type_name -> rackswarm.tracker.v1.ControllerChange
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_rollout_proto_init() }
@@ -1339,7 +1202,7 @@ func file_internal_format_trackerpb_rollout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_rollout_proto_rawDesc), len(file_internal_format_trackerpb_rollout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

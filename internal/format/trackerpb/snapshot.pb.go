@@ -240,11 +240,9 @@ type NodeStatus struct {
 	// It has not reported since the tracker started, so silent_milliseconds is a lower bound.
 	HasNeverReported bool `protobuf:"varint,35,opt,name=has_never_reported,json=hasNeverReported,proto3" json:"has_never_reported,omitempty"`
 	// Hello.instance_id of the process that made the report. Only a relayed status has it.
-	InstanceId uint64 `protobuf:"fixed64,51,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	// The previous process of the name has announced its exit. Only a relayed status has it.
-	FollowsCleanExit bool `protobuf:"varint,52,opt,name=follows_clean_exit,json=followsCleanExit,proto3" json:"follows_clean_exit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	InstanceId    uint64 `protobuf:"fixed64,51,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -368,13 +366,6 @@ func (x *NodeStatus) GetInstanceId() uint64 {
 	return 0
 }
 
-func (x *NodeStatus) GetFollowsCleanExit() bool {
-	if x != nil {
-		return x.FollowsCleanExit
-	}
-	return false
-}
-
 // Change names the newest record that changed one subject.
 type Change struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +461,7 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\x13lapsed_publications\x18\x17 \x03(\v2\x1d.rackswarm.record.v1.PositionR\x12lapsedPublications\x12F\n" +
 	"\n" +
 	"controller\x182 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\n" +
-	"controllerJ\x04\b\f\x10\rJ\x04\b\x15\x10\x16J\x04\b\x1a\x10\x1b\"\x96\x05\n" +
+	"controllerJ\x04\b\f\x10\rJ\x04\b\x15\x10\x16J\x04\b\x1a\x10\x1b\"\xee\x04\n" +
 	"\n" +
 	"NodeStatus\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x127\n" +
@@ -486,8 +477,7 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\x12has_closed_session\x18\f \x01(\bR\x10hasClosedSession\x12,\n" +
 	"\x12has_never_reported\x18# \x01(\bR\x10hasNeverReported\x12\x1f\n" +
 	"\vinstance_id\x183 \x01(\x06R\n" +
-	"instanceId\x12,\n" +
-	"\x12follows_clean_exit\x184 \x01(\bR\x10followsCleanExit\"\x97\x01\n" +
+	"instanceIdJ\x04\b4\x105\"\x97\x01\n" +
 	"\x06Change\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1a\n" +

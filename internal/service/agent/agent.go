@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"rackswarm/internal/core/activation/runner"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/activation"
 	"rackswarm/internal/service/replica"
 )
 
@@ -19,12 +19,11 @@ type agentRole struct {
 
 	node     *node
 	services sync.WaitGroup
-	// wasSubscribed has the removed channels. This process has written their activation state, so that is from no backup.
-	wasSubscribed map[string]bool
+	host     *runner.Host
 }
 
 func newAgentRole(n *node) (*agentRole, error) {
-	a, initial := &agentRole{reconciler: newReconciler(n), node: n, wasSubscribed: map[string]bool{}}, &plan{replicas: &replica.Plan{}}
+	a, initial := &agentRole{reconciler: newReconciler(n), node: n, host: runner.NewHost(readBootID(n.config))}, &plan{replicas: &replica.Plan{}}
 	if err := a.addSwitchers(n.ledger.GetNewest().GetState()); err != nil {
 		return nil, err
 	}
@@ -47,7 +46,7 @@ func (a *agentRole) markUnsubscribedVariants() {
 		if a.switchers[channel] != nil {
 			continue
 		}
-		if variant, isKnown := activation.ReadCurrentVariant(a.store.GetStateDirectory(), channel, linkedID); isKnown && variant != "" {
+		if variant, isKnown := runner.ReadCurrentVariant(a.store.GetStateDirectory(), channel, linkedID); isKnown && variant != "" {
 			a.node.storeWrongVariantMark(channel, !a.node.config.Self.Labels.Includes(record.GetVariantLabels(variant)))
 		}
 	}
@@ -79,7 +78,6 @@ func (a *agentRole) reconcileChannels(ctx context.Context, state record.State) {
 		if _, isNamed := a.subscriptions.hooks[channel]; !isListed && !isNamed && s.stop != nil && s.isIdle() {
 			s.stop()
 			delete(a.switchers, channel)
-			a.wasSubscribed[channel] = true
 		}
 	}
 	a.subscriptionError = a.addSwitchers(state) // The next pass tries again.
@@ -112,13 +110,11 @@ func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
 	}
 	s = &switcher{channel: channel, node: n, reconciler: a.reconciler, repairs: repairObserver{logger: logger}}
 	linkedID, _ := n.store.GetActive(channel)
-	isRestored := (n.gossip.continuity.HasStartedStale || n.gossip.continuity.HasStartedEmpty) && !a.wasSubscribed[channel]
-	s.activator, err = activation.Open(activation.Config{
+	s.activator, err = runner.Open(runner.Config{
 		StateDirectory: n.store.GetStateDirectory(), Self: config.Self, Channel: channel, LinkedID: linkedID,
-		IsRestored: isRestored, RetainedCount: cmp.Or(config.RetainedReleaseCount, defaultRetainedCount),
+		Host: a.host, RetainedCount: cmp.Or(config.RetainedReleaseCount, defaultRetainedCount),
 		Hook: a.subscriptions.getHook(channel), MaxReloadPercent: config.MaxReloadPercent, MaxFailureCount: config.MaxHookFailures,
 		Server: s, OnChange: a.onChange, FlushReport: n.session.FlushStatus, Logger: logger,
-		OnHookEnd: n.gossip.continuity.RenewRestoreToken, // so that a backup from during the hook does not look like a crash
 	})
 	return s, err
 }

@@ -12,15 +12,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/activation/rollout"
+	"rackswarm/internal/core/activation/runner"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/service/activation"
 	"rackswarm/internal/service/replica"
 )
 
@@ -42,10 +42,10 @@ func startTestAgent(t *testing.T, hooks map[string]string) *testAgent {
 	config := Config{
 		Self:          topology.Member{Location: topology.Location{Site: "ams", Rack: "r1"}, Name: "server", Address: "127.0.0.1:0"},
 		DataDirectory: t.TempDir(), Credentials: a.credentials.Node, Logger: slog.New(slog.DiscardHandler),
-		RetainedReleaseCount: 2, ChannelHooks: map[string]activation.Hook{}, MaxReloadPercent: 25, MaxHookFailures: 2,
+		RetainedReleaseCount: 2, ChannelHooks: map[string]runner.Hook{}, MaxReloadPercent: 25, MaxHookFailures: 2,
 	}
 	for channel, command := range hooks {
-		config.ChannelHooks[channel] = activation.Hook{Command: command, Timeout: time.Minute}
+		config.ChannelHooks[channel] = runner.Hook{Command: command, Timeout: time.Minute}
 	}
 	a.start(config)
 	t.Cleanup(func() { a.stop() })
@@ -60,7 +60,7 @@ func (a *testAgent) start(config Config) {
 	a.confirmer = &a.leader
 	a.getAssignment = func(channel string) (assignment rollout.Assignment, isCurrent bool) {
 		if active := a.ledger.GetNewest().GetState().GetChannel(channel).Active; active != nil {
-			assignment.GrantedPosition = active.Position
+			assignment.Grant.Position = active.Position
 		}
 		return assignment, true
 	}
@@ -264,11 +264,11 @@ func TestSwitchRechecksTheNewestRecord(t *testing.T) {
 	a.publishRelease(record.DefaultChannel, "v1")
 	s := a.role.(*agentRole).switchers[record.DefaultChannel]
 	machine := *s.activator.GetMachine()
-	machine.State = activationstate.State{Attempt: activationstate.Attempt{Purpose: activationstate.PurposeActivate, Release: machine.Current}}
+	machine.State = agentstate.State{Attempt: agentstate.Attempt{Purpose: agentstate.PurposeActivate, Release: machine.Current}}
 	require.NoError(t, s.SwitchSymlink(&machine))
 	a.state.Limits.IsPaused = true
 	a.applyRecord(record.DefaultChannel, a.state.Channels[record.DefaultChannel])
-	require.ErrorIs(t, s.SwitchSymlink(&machine), activation.ErrSuperseded)
+	require.ErrorIs(t, s.SwitchSymlink(&machine), runner.ErrSuperseded)
 }
 
 func TestInvalidSignedManifestIsReported(t *testing.T) {

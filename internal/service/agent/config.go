@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"time"
 
+	"rackswarm/internal/core/activation/runner"
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/service/activation"
 )
 
 // Config configures an agent or an origin.
@@ -41,9 +41,10 @@ type Config struct {
 	// MinReservePercent of the volume stay free if that is more.
 	MinReservePercent int64
 
-	// The fields that only an agent uses; see activation.Config.
-	ChannelHooks     map[string]activation.Hook // by subscription: the name of a channel, or a pattern
-	HookCommands     map[string]string          // replace Hook.Command; by the name of a channel, or a pattern
+	// The fields that only an agent uses; see runner.Config.
+	ChannelHooks     map[string]runner.Hook // by subscription: the name of a channel, or a pattern
+	HookCommands     map[string]string      // replace Hook.Command; by the name of a channel, or a pattern
+	BootIDPath       string                 // a file whose content changes with each boot
 	MaxReloadPercent int
 	MaxHookFailures  int
 }

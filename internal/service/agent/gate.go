@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -20,7 +20,7 @@ type switchGate struct {
 
 // updateRehashTimes returns, by ID, each release to which a switch is due, with the time since which it must have been read.
 // The time of the command that selects the release applies if it is later. signed is view.Channel without the plan's rollback.
-func (g *switchGate) updateRehashTimes(view *activationstate.View, signed record.Channel, now time.Time) map[manifest.Digest]time.Time {
+func (g *switchGate) updateRehashTimes(view *agentstate.View, signed record.Channel, now time.Time) map[manifest.Digest]time.Time {
 	g.startTime = cmp.Or(g.startTime, now)
 	assigned, selected, times := view.Assigned, view.Selected, map[manifest.Digest]time.Time{}
 	requireRehash := func(id manifest.Digest) { times[id] = cmp.Or(g.rehashTimes[id], now) }

@@ -37,7 +37,7 @@ const (
 	probeDepth = 2
 )
 
-// isolationDetector decides activationstate.Inputs.IsIsolated.
+// isolationDetector decides agentstate.Inputs.IsIsolated.
 type isolationDetector struct {
 	gossip *gossip
 	// hasSilentMajority is trackerclient.Session.HasSilentMajority.

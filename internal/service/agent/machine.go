@@ -17,3 +17,14 @@ var getMachineID = sync.OnceValue(func() uint64 {
 	digest := sha256.Sum256(append(bootID, namespace...))
 	return binary.BigEndian.Uint64(digest[:])
 })
+
+// readBootID returns rollout.Report.BootID.
+func readBootID(config Config) uint64 {
+	content, err := os.ReadFile(config.BootIDPath)
+	if err != nil {
+		config.Logger.Warn("the boot ID is unknown, so a crash of this host only restarts its bake", "error", err)
+		return 0
+	}
+	digest := sha256.Sum256(content)
+	return binary.BigEndian.Uint64(digest[:])
+}

@@ -3,8 +3,8 @@ package agent
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/monitoring"
 )

@@ -32,10 +32,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/retention"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/manifest"
@@ -26,11 +26,11 @@ type plan struct {
 // channelPlan is the part of a plan for one subscribed channel.
 type channelPlan struct {
 	switcher  *switcher
-	inputs    activationstate.Inputs // without VerifiedIDs
+	inputs    agentstate.Inputs // without VerifiedIDs
 	needs     replica.Channel
 	linkedID  manifest.Digest // of the release that the symlink names
-	currentID manifest.Digest // of activationstate.State.Current
-	// ungranted is the assigned release if activationstate.View.HasUngrantedSwitch is true, or nil.
+	currentID manifest.Digest // of agentstate.State.Current
+	// ungranted is the assigned release if agentstate.View.HasUngrantedSwitch is true, or nil.
 	ungranted *record.Release
 	// wait is the activity of the channel while it neither downloads nor has an attempt.
 	wait timeuse.Activity
@@ -40,7 +40,7 @@ type channelPlan struct {
 	usable map[manifest.Digest]*storage.Release
 }
 
-func (c *channelPlan) getInputs() activationstate.Inputs {
+func (c *channelPlan) getInputs() agentstate.Inputs {
 	inputs := c.inputs
 	for id, release := range c.usable {
 		if release.IsSealed() {
@@ -52,7 +52,7 @@ func (c *channelPlan) getInputs() activationstate.Inputs {
 
 // describeNeeds returns the replicas and the retention that view needs. heldDigests are those of the server's complete releases.
 // The uploads are last, and the oldest of them first, so that an interrupted upload delays no earlier release.
-func describeNeeds(name string, view *activationstate.View, heldDigests []manifest.Digest) replica.Channel {
+func describeNeeds(name string, view *agentstate.View, heldDigests []manifest.Digest) replica.Channel {
 	needs := replica.Channel{Name: name, IsSequential: true}
 	for _, release := range view.Retained {
 		needs.RetainedIDs = append(needs.RetainedIDs, release.GetID())
@@ -86,9 +86,9 @@ func describeNeeds(name string, view *activationstate.View, heldDigests []manife
 	return needs
 }
 
-// findPlanFallback returns the fallback of a plan that may still roll back, or nil. A confirmation shows the plan's success.
-func findPlanFallback(view *activationstate.View) *record.Release {
-	if plan := view.Channel.GetPlan(); plan != nil && view.ConfirmedPlanPosition != plan.ReleasePosition {
+// findPlanFallback returns the fallback of a plan that may still roll back, or nil.
+func findPlanFallback(view *agentstate.View) *record.Release {
+	if plan := view.Channel.GetPlan(); plan != nil && view.SucceededPosition != plan.ReleasePosition {
 		return plan.Fallback
 	}
 	return nil

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -24,11 +24,11 @@ func newPublications(upload *record.Release) []record.Publication {
 }
 
 // newState returns the state after the activation of current, which has failed unless it is lastGood.
-func newState(current, lastGood *record.Release) activationstate.State {
-	convertRelease := func(release *record.Release) activationstate.Release {
-		return activationstate.Release{Name: release.Name, ManifestDigest: release.ManifestDigest, Position: release.Position}
+func newState(current, lastGood *record.Release) agentstate.State {
+	convertRelease := func(release *record.Release) agentstate.Release {
+		return agentstate.Release{Name: release.Name, ManifestDigest: release.ManifestDigest, Position: release.Position}
 	}
-	state := activationstate.State{Current: convertRelease(current), LastGood: convertRelease(lastGood), HookState: fleetstatus.HookSucceeded}
+	state := agentstate.State{Current: convertRelease(current), LastGood: convertRelease(lastGood), HookState: fleetstatus.HookSucceeded}
 	if current != lastGood {
 		state.HookState = fleetstatus.HookFailed
 	}
@@ -36,10 +36,10 @@ func newState(current, lastGood *record.Release) activationstate.State {
 }
 
 // newView returns the view of the server called "self".
-func newView(state activationstate.State, channel record.Channel, assignment rollout.Assignment) *activationstate.View {
-	config := activationstate.Config{Self: topology.Member{Name: "self"}, HasActivationHook: true, RetainedCount: 2}
-	machine := activationstate.Start(config, state, state.Current.GetID(), false)
-	return machine.Evaluate(activationstate.Inputs{Fleet: record.State{Channels: map[string]record.Channel{"": channel}}, Assignment: assignment})
+func newView(state agentstate.State, channel record.Channel, assignment rollout.Assignment) *agentstate.View {
+	config := agentstate.Config{Self: topology.Member{Name: "self"}, HasActivationHook: true, RetainedCount: 2}
+	machine := agentstate.Start(config, state, state.Current.GetID())
+	return machine.Evaluate(agentstate.Inputs{Fleet: record.State{Channels: map[string]record.Channel{"": channel}}, Assignment: assignment})
 }
 
 func TestChannelNeedsTheReleasesThatTheServiceMayRun(t *testing.T) {
@@ -63,11 +63,11 @@ func TestPlanOrdersReleasesByPriority(t *testing.T) {
 		"halted canary": {"self", []record.Position{staged.Position}, []*record.Release{active, staged, uploading}},
 	} {
 		channel := record.Channel{Active: active, Staged: staged, Publications: newPublications(uploading), Canaries: []record.Selector{{Server: test.canaryName}}}
-		needs := describeNeeds("", newView(activationstate.State{}, channel, rollout.Assignment{BlockedPositions: test.blockedPositions}), nil)
+		needs := describeNeeds("", newView(agentstate.State{}, channel, rollout.Assignment{BlockedPositions: test.blockedPositions}), nil)
 		require.Equal(t, test.expected, needs.Releases, name)
 		require.Equal(t, test.expected[0], needs.Pending, name)
 	}
-	needs := describeNeeds("", newView(activationstate.State{}, record.Channel{Publications: newPublications(uploading)}, rollout.Assignment{}), nil)
+	needs := describeNeeds("", newView(agentstate.State{}, record.Channel{Publications: newPublications(uploading)}, rollout.Assignment{}), nil)
 	require.Equal(t, []*record.Release{uploading}, needs.Releases)
 	require.Nil(t, needs.Pending)
 }
@@ -85,7 +85,7 @@ func TestFallbackOfAPlanIsPinnedUntilItsSuccess(t *testing.T) {
 	channel, heldDigests := record.Channel{Active: active, Plan: &record.Plan{ReleasePosition: active.Position, Fallback: fallback}}, []manifest.Digest{fallback.GetID()}
 	needs := describeNeeds("", newView(newState(active, active), channel, rollout.Assignment{}), heldDigests)
 	require.Contains(t, needs.RunningIDs, fallback.GetID())
-	needs = describeNeeds("", newView(newState(active, active), channel, rollout.Assignment{ConfirmedPosition: active.Position}), heldDigests)
+	needs = describeNeeds("", newView(newState(active, active), channel, rollout.Assignment{SucceededPosition: active.Position}), heldDigests)
 	require.NotContains(t, needs.RunningIDs, fallback.GetID())
 }
 

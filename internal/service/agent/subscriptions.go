@@ -5,20 +5,20 @@ import (
 	"maps"
 	"slices"
 
+	"rackswarm/internal/core/activation/runner"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/activation"
 )
 
 // subscriptions are the keys of Config.ChannelHooks.
 type subscriptions struct {
-	hooks           map[string]activation.Hook
+	hooks           map[string]runner.Hook
 	names, patterns []string
 	// commands is Config.HookCommands, and commandPatterns has its patterns.
 	commands        map[string]string
 	commandPatterns []string
 }
 
-func newSubscriptions(hooks map[string]activation.Hook, commands map[string]string) subscriptions {
+func newSubscriptions(hooks map[string]runner.Hook, commands map[string]string) subscriptions {
 	s := subscriptions{hooks: hooks, commands: commands}
 	s.names, s.patterns = splitChannelKeys(hooks)
 	_, s.commandPatterns = splitChannelKeys(commands)
@@ -52,7 +52,7 @@ func findChannelValue[T any](values map[string]T, patterns []string, channel str
 }
 
 // getHook returns the hook of a subscribed channel. It has no drain without the command that ends one.
-func (s subscriptions) getHook(channel string) activation.Hook {
+func (s subscriptions) getHook(channel string) runner.Hook {
 	hook, _ := findChannelValue(s.hooks, s.patterns, channel)
 	if command, isReplaced := findChannelValue(s.commands, s.commandPatterns, channel); isReplaced {
 		hook.Command = command

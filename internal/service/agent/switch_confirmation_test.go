@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -179,9 +179,9 @@ func TestDelayedSwitchWaitsForAnotherConfirmation(t *testing.T) {
 	})
 	// This attempt began before the partition, and its disk fault has ended.
 	machine := *s.activator.GetMachine()
-	machine.Attempt = activationstate.Attempt{
-		Purpose: activationstate.PurposeActivate, Action: activationstate.ActionSwitch,
-		Release: activationstate.Release{Name: release.Name, ManifestDigest: release.ManifestDigest, Position: release.Position},
+	machine.Attempt = agentstate.Attempt{
+		Purpose: agentstate.PurposeActivate, Action: agentstate.ActionSwitch,
+		Release: agentstate.Release{Name: release.Name, ManifestDigest: release.ManifestDigest, Position: release.Position},
 	}
 	require.ErrorIs(t, s.SwitchSymlink(&machine), errUnconfirmedSwitch)
 

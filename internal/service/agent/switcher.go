@@ -8,24 +8,24 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/activation/runner"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/activation"
 )
 
-// switcher connects the activator of one channel to the node. It implements activation.Server.
+// switcher connects the activator of one channel to the node. It implements runner.Server.
 type switcher struct {
 	channel    string
 	node       *node
 	reconciler *reconciler
-	activator  *activation.Activator
+	activator  *runner.Activator
 	// plan is the channel's part of the reconciler's last plan.
 	plan atomic.Pointer[channelPlan]
-	// lostPosition is activationstate.Inputs.LostPosition, or nil.
+	// lostPosition is agentstate.Inputs.LostPosition, or nil.
 	lostPosition atomic.Pointer[record.Position]
-	// possibleHolder is activationstate.Inputs.PossibleHolder, or nil.
+	// possibleHolder is agentstate.Inputs.PossibleHolder, or nil.
 	possibleHolder atomic.Pointer[string]
 	lastDecision   decisionConfirmation
 
@@ -39,8 +39,8 @@ type switcher struct {
 }
 
 // readInputs returns the inputs for state, without IsCaughtUp and VerifiedIDs.
-func (s *switcher) readInputs(state record.State, heldDigests []manifest.Digest) activationstate.Inputs {
-	inputs := activationstate.Inputs{Fleet: state, HeldDigests: heldDigests, LinkedDigest: s.node.store.GetManifestDigest(s.activator.GetMachine().GetLinkedID())}
+func (s *switcher) readInputs(state record.State, heldDigests []manifest.Digest) agentstate.Inputs {
+	inputs := agentstate.Inputs{Fleet: state, HeldDigests: heldDigests, LinkedDigest: s.node.store.GetManifestDigest(s.activator.GetMachine().GetLinkedID())}
 	if planned := s.plan.Load(); planned != nil {
 		inputs.Backlog = planned.inputs.Backlog
 	}
@@ -55,8 +55,8 @@ func (s *switcher) readInputs(state record.State, heldDigests []manifest.Digest)
 }
 
 // storeVariantMarks stores the variant of the symlink for the readiness checks. Without a history, it is known only from those files.
-func (s *switcher) storeVariantMarks(view *activationstate.View, state record.State) {
-	if view.Current == (activationstate.Release{}) {
+func (s *switcher) storeVariantMarks(view *agentstate.View, state record.State) {
+	if view.Current == (agentstate.Release{}) {
 		s.markWrongVariant(view.GetLinkedID() != manifest.Digest{} && s.node.store.HasOtherVariant(s.channel, s.node.config.Self.Labels), state)
 		return
 	}
@@ -84,7 +84,7 @@ func (n *node) storeWrongVariantMark(channel string, isWrong bool) (isStored boo
 	return err == nil
 }
 
-func (s *switcher) PrepareDecision(machine *activationstate.Machine) activationstate.Inputs {
+func (s *switcher) PrepareDecision(machine *agentstate.Machine) agentstate.Inputs {
 	planned := s.plan.Load()
 	if current := planned.usable[machine.Current.GetID()]; current != nil && current.IsSealed() {
 		s.repairs.reloadAfterRepair(machine, current, planned.inputs.Fleet.IsCordoned(s.node.config.Self.Name))
@@ -107,20 +107,20 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 	return inputs
 }
 
-// checkAttempt returns the release of machine.Attempt, or activation.ErrSuperseded. needsConfirmation is set if its switch needs a confirmed decision.
-func (s *switcher) checkAttempt(machine *activationstate.Machine) (release *storage.Release, needsConfirmation bool, err error) {
+// checkAttempt returns the release of machine.Attempt, or runner.ErrSuperseded. needsConfirmation is set if its switch needs a confirmed decision.
+func (s *switcher) checkAttempt(machine *agentstate.Machine) (release *storage.Release, needsConfirmation bool, err error) {
 	attempt := machine.Attempt
 	// The ledger is ahead of the plan.
 	planned, newest := s.plan.Load(), s.node.ledger.GetNewest().GetState().ResolveVariants(s.node.config.Self.Labels)
 	view := machine.Evaluate(s.readInputs(newest, planned.inputs.HeldDigests))
 	assigned, release := view.Assigned, planned.usable[attempt.Release.GetID()]
-	if release == nil || attempt.Purpose == activationstate.PurposeActivate && (assigned == nil || assigned.Position != attempt.Release.Position) {
-		return nil, false, activation.ErrSuperseded
+	if release == nil || attempt.Purpose == agentstate.PurposeActivate && (assigned == nil || assigned.Position != attempt.Release.Position) {
+		return nil, false, runner.ErrSuperseded
 	}
-	return release, attempt.Purpose == activationstate.PurposeActivate && !attempt.NeedsGrant && view.HasUngrantedSwitch(), nil
+	return release, attempt.Purpose == agentstate.PurposeActivate && !attempt.NeedsGrant && view.HasUngrantedSwitch(), nil
 }
 
-func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
+func (s *switcher) SwitchSymlink(machine *agentstate.Machine) error {
 	release, needsConfirmation, err := s.checkAttempt(machine)
 	if err != nil {
 		return err
@@ -138,7 +138,7 @@ func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
 	}
 	switch _, err := s.node.store.ActivateIfPermitted(s.channel, release, checkRename); {
 	case errors.Is(err, storage.ErrNotSealed), errors.Is(err, storage.ErrClosed):
-		return activation.ErrSuperseded
+		return runner.ErrSuperseded
 	case errors.Is(err, storage.ErrSymlinkNotSynced):
 		// The history is durable, so a restart after a power loss restores the symlink.
 		s.node.config.Logger.Warn("symlink not synced; retrying", "channel", s.channel, "error", err)
@@ -151,8 +151,8 @@ func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
 func (s *switcher) GetReleasePath(id manifest.Digest) string { return s.node.store.GetReleasePath(id) }
 
 // ListActivators returns those of the default channel, of the other named ones, and then of the rest.
-func (s *switcher) ListActivators() []*activation.Activator {
-	var primary, named, matched []*activation.Activator
+func (s *switcher) ListActivators() []*runner.Activator {
+	var primary, named, matched []*runner.Activator
 	for _, channel := range s.reconciler.plan.Load().channels {
 		switch _, isNamed := s.reconciler.subscriptions.hooks[channel.needs.Name]; {
 		case channel.needs.Name == record.DefaultChannel:
@@ -169,7 +169,7 @@ func (s *switcher) ListActivators() []*activation.Activator {
 // isIdle reports whether the activator has no attempt, and no drain to end.
 func (s *switcher) isIdle() bool {
 	machine := s.activator.GetMachine()
-	return machine.Attempt == activationstate.Attempt{} && !machine.IsDrained && !machine.HasFailedUndrain
+	return machine.Attempt == agentstate.Attempt{} && !machine.IsDrained && !machine.HasFailedUndrain
 }
 
 // repairedRelease is the part of storage.Release that a repairObserver needs.
@@ -184,13 +184,13 @@ type repairObserver struct {
 	reloadedDamageCount int64 // the result of GetOldDamageCount for which the service was reloaded
 }
 
-func (o *repairObserver) reloadAfterRepair(machine *activationstate.Machine, current repairedRelease, isCordoned bool) {
+func (o *repairObserver) reloadAfterRepair(machine *agentstate.Machine, current repairedRelease, isCordoned bool) {
 	switch damageCount := current.GetOldDamageCount(); {
-	case isCordoned, machine.Attempt != activationstate.Attempt{}:
+	case isCordoned, machine.Attempt != agentstate.Attempt{}:
 	case damageCount > o.reloadedDamageCount:
 		o.logger.Warn("bit rot in the active release was repaired; the service may have loaded it", "release_id", machine.Current.GetID().String())
 		o.reloadedDamageCount = damageCount
-		machine.ApplyRepair()
+		machine.RequestReload()
 	case o.reloadedDamageCount > 0 && !machine.HookState.IsUnfinished():
 		current.ClearOldDamage()
 	}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
@@ -22,7 +22,7 @@ func TestRunningHookOrCordonDefersTheHookAfterARepair(t *testing.T) {
 	active, release, observer := newRelease("v1", 1), &mockRepairedRelease{}, repairObserver{logger: slog.New(slog.DiscardHandler)}
 	idle := newView(newState(active, active), record.Channel{}, rollout.Assignment{}).Machine
 	running := idle
-	running.Attempt.Action, running.HookState = activationstate.ActionLoad, fleetstatus.HookRunning
+	running.Attempt.Action, running.HookState = agentstate.ActionLoad, fleetstatus.HookRunning
 	for range 2 {
 		observer.reloadAfterRepair(&running, release, false)
 		observer.reloadAfterRepair(&idle, release, true)

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
@@ -82,9 +82,9 @@ func readCoreTime() time.Duration {
 func (r *reconciler) getActivity() timeuse.Activity {
 	current, wait := r.plan.Load(), timeuse.Idle
 	for _, channel := range current.busyChannels {
-		if action := channel.switcher.activator.GetMachine().Attempt.Action; action == activationstate.ActionSwitch {
+		if action := channel.switcher.activator.GetMachine().Attempt.Action; action == agentstate.ActionSwitch {
 			return timeuse.Disk
-		} else if action != activationstate.ActionNone {
+		} else if action != agentstate.ActionNone {
 			return timeuse.WaitingForHook
 		}
 		for _, release := range channel.needs.Releases {
@@ -100,9 +100,9 @@ func (r *reconciler) getActivity() timeuse.Activity {
 }
 
 // selectWait returns channelPlan.wait.
-func selectWait(view *activationstate.View) timeuse.Activity {
+func selectWait(view *agentstate.View) timeuse.Activity {
 	switch {
-	case view.Assigned != nil || view.Attempt != activationstate.Attempt{}:
+	case view.Assigned != nil || view.Attempt != agentstate.Attempt{}:
 		return timeuse.WaitingForGrant
 	case view.IsPending(view.Selected):
 		return timeuse.WaitingForOperator

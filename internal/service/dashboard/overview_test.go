@@ -123,6 +123,6 @@ func TestBrowserShowsDeadTrackersBeforeFirstCommand(t *testing.T) {
 
 func TestServerThatIsLostAfterItsHookIsNotCalledUnfinished(t *testing.T) {
 	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", runsV1, fixture.WithSilence(time.Minute)))
-	fixture.EditRollout(snapshot, v1).Entries["a"] = fixture.LostEntry
+	fixture.EditRollout(snapshot, v1).Entries["a"] = fixture.GrantedEntry
 	require.Contains(t, readPage(t, newMockSource(snapshot), ""), "went silent during or just after the activation")
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/events"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -14,7 +14,7 @@ import (
 )
 
 // ReasonPaused explains a download or an activation that a pause holds.
-const ReasonPaused = activationstate.ReasonPaused
+const ReasonPaused = agentstate.ReasonPaused
 
 const reasonRepairing = "repairing damaged files"
 

@@ -1,8 +1,8 @@
 package tracker
 
 import (
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/trackerpb"
 )
 

@@ -7,9 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
-	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/support/wakeup"
@@ -40,8 +39,6 @@ type controller struct {
 	servers map[string][]rollout.Server
 	// relayedReports holds, by node name, the reports that the leader has from other members.
 	relayedReports map[string]*relayedReport
-	reportOrder    reportOrder
-	cleanExits     cleanExits
 	// listed holds the servers of the last pass, by name.
 	listed    map[string]*listedServer
 	passCount uint64
@@ -82,16 +79,11 @@ func (t *Tracker) buildControllerInput(view consensus.ControllerView) rollout.In
 	defer t.mutex.Unlock()
 	now := time.Now()
 	input.ListeningTime = min(now.Sub(view.LeaderSince), t.measureListeningTime(now))
-	input.FindRemovalCause = func(name string) membership.RemovalCause {
+	input.Now = now.UnixMilli()
+	input.IsRemoved = func(name string) bool {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		return t.findRemovalCause(name)
-	}
-	input.FollowsCleanExit = func(name string) bool {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		listed := t.controller.listed[name]
-		return listed != nil && listed.passNumber == t.controller.passCount && listed.status.followsCleanExit
+		return isFinalRemoval(t.findRemovalCause(name))
 	}
 	return input
 }

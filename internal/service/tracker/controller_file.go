@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
@@ -80,7 +80,7 @@ func (t *Tracker) loadControllerState() (rollout.State, error) {
 	var attempts trackerpb.AttemptFile
 	for path, target := range map[string]trackerpb.File{t.controller.filePath: &file, t.controller.getAttemptFilePath(): &attempts} {
 		if err := trackerpb.ReadFile(path, target); errors.Is(err, trackerpb.ErrCorruptFile) {
-			t.logger.Warn("state of the rollout controller is damaged; it will be restored from the other trackers and the servers", "error", err)
+			t.logger.Warn("state of the rollout controller is damaged; without that of another tracker, unfinished rollouts halt", "error", err)
 		} else if err != nil {
 			return rollout.State{}, err
 		}
@@ -114,7 +114,7 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 	}
 	// One pass derives the halts, and lists the servers without an attempt as absent.
 	if newest := t.ledger.GetNewest(); state.Version > 0 || newest != nil && newest.PredatesVersion5 {
-		state = rollout.Advance(state, rollout.Input{Fleet: fleet, Servers: t.listControlledServers(time.Now()), ListeningTime: rollout.LossTimeout})
+		state = rollout.Advance(state, rollout.Input{Fleet: fleet, Servers: t.listControlledServers(time.Now())})
 		state.Version++
 	}
 	return state

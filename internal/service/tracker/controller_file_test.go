@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 

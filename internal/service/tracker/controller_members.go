@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/rollout"
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
 
@@ -18,14 +17,33 @@ type listedServer struct {
 	status      *report           // never nil
 	isReachable bool
 	// removalCause is that of the tombstone, if there is one.
-	removalCause                  membership.RemovalCause
-	joinPosition, removalPosition record.Position // as in rollout.Server
-	passNumber                    uint64          // of the last pass that has found an entry
+	removalCause membership.RemovalCause
+	passNumber   uint64 // of the last pass that has found an entry
+}
+
+func (l *listedServer) classifyPresence(silentTime time.Duration) rollout.Presence {
+	switch {
+	case l.isReachable:
+		return rollout.PresenceReporting
+	case isFinalRemoval(l.removalCause):
+		return rollout.PresenceRemoved
+	case l.member.GetHasDeparted():
+		return rollout.PresenceShutDown
+	case silentTime >= rollout.SilenceTimeout:
+		return rollout.PresenceSilent
+	default:
+		return rollout.PresenceReconnecting
+	}
+}
+
+// isFinalRemoval is false if the server may still run.
+func isFinalRemoval(cause membership.RemovalCause) bool {
+	return cause == membership.RemovalRequested || cause == membership.RemovalDeparted
 }
 
 // listKnownServers returns the servers of the membership and of the other members' answers, and then the
-// removed ones that have reported within rollout.LossTimeout, unless an operator has removed them. It requires t.mutex.
-func (t *Tracker) listKnownServers(now time.Time, listeningTime time.Duration) []*listedServer {
+// removed ones that have reported within rollout.RemovalDelay, unless an operator has removed them. It requires t.mutex.
+func (t *Tracker) listKnownServers(now time.Time) []*listedServer {
 	if t.controller.passCount++; t.controller.listed == nil {
 		t.controller.listed = map[string]*listedServer{}
 	}
@@ -37,12 +55,9 @@ func (t *Tracker) listKnownServers(now time.Time, listeningTime time.Duration) [
 		listed := t.controller.listed[member.GetName()]
 		if listed == nil {
 			listed = &listedServer{status: &report{}}
-			if t.controller.listed[member.GetName()] = listed; listeningTime >= rollout.SilenceTimeout {
-				listed.joinPosition = t.ledger.GetNewest().GetState().Position
-			}
+			t.controller.listed[member.GetName()] = listed
 		}
 		listed.member, listed.removalCause, listed.passNumber = member, membership.RemovalUnknown, t.controller.passCount
-		listed.removalPosition = record.Position{}
 		t.updateListedReport(listed, now)
 		servers = append(servers, listed)
 	}
@@ -65,8 +80,7 @@ func (t *Tracker) listRemovedServers(now time.Time) (servers []*listedServer) {
 		}
 		t.updateListedReport(listed, now)
 		listed.removalCause = cmp.Or(t.findRemovalCause(name), listed.removalCause)
-		listed.removalPosition = cmp.Or(listed.removalPosition, t.ledger.GetNewest().GetState().Position)
-		if listed.isReachable || listed.removalCause != membership.RemovalRequested && now.Sub(listed.status.receivedAt) < rollout.LossTimeout {
+		if listed.isReachable || listed.removalCause != membership.RemovalRequested && now.Sub(listed.status.receivedAt) < rollout.RemovalDelay {
 			servers = append(servers, listed)
 		} else {
 			delete(t.controller.listed, name)
@@ -103,7 +117,7 @@ func isLaterEntry(entry, other *trackerpb.Member) bool {
 	return other == nil || entry.GetGeneration() > other.GetGeneration()
 }
 
-// findRemovalCause implements rollout.Input.FindRemovalCause. A member that a channel lacks has ended its subscription. It requires t.mutex.
+// findRemovalCause returns why rollout.Input.Servers lacks name. A member that a channel lacks has ended its subscription. It requires t.mutex.
 func (t *Tracker) findRemovalCause(name string) membership.RemovalCause {
 	entry := t.selectNewestEntry(name, t.replica.FindEntry(name))
 	if listed := t.controller.listed[name]; entry != nil && !entry.GetIsRemoved() && (entry.GetIsOrigin() || listed != nil && listed.member == entry) {

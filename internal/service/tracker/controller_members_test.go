@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -32,13 +32,12 @@ func TestCleanExitBehindAFollowerIsNoSilence(t *testing.T) {
 			follower.connect(server)
 			follower.advance(minCatchUpTime)
 			leader.relayFrom(follower)
-			require.True(t, leader.getOnlyControlledServer(leader.startedAt).IsReachable)
+			require.Equal(t, rollout.PresenceReporting, leader.getOnlyControlledServer(leader.startedAt).Presence)
 			follower.depart(server)
 			leader.relayFrom(follower, server.member.Name)
 			leader.advance(relayTimeout)
 			actual := leader.getOnlyControlledServer(leader.startedAt)
-			require.True(t, actual.HasDeparted)
-			require.Equal(t, expireAfter > 0, actual.HasLeft)
+			require.Equal(t, map[bool]rollout.Presence{false: rollout.PresenceShutDown, true: rollout.PresenceRemoved}[expireAfter > 0], actual.Presence)
 		})
 	}
 }
@@ -60,7 +59,7 @@ func TestNewLeaderLearnsOfTheServersThatNoMemberReaches(t *testing.T) {
 		leader, follower := newFixture(t), newFixture(t)
 		follower.disconnect(follower.startFleet(1)[0])
 		leader.relayFrom(follower)
-		require.False(t, leader.getOnlyControlledServer(leader.startedAt).IsReachable)
+		require.NotEqual(t, rollout.PresenceReporting, leader.getOnlyControlledServer(leader.startedAt).Presence)
 	})
 }
 
@@ -72,13 +71,13 @@ func TestExpiryDoesNotShortenTheSilenceOfAServer(t *testing.T) {
 		f.advance(minCatchUpTime)
 		f.getOnlyControlledServer(f.startedAt)
 		require.NoError(t, f.replica.RemoveWithCause("pod", membership.RemovalExpired))
-		require.True(t, f.getOnlyControlledServer(f.startedAt).IsReachable, "another tracker has expired a server that reports to this one")
+		require.Equal(t, rollout.PresenceReporting, f.getOnlyControlledServer(f.startedAt).Presence, "another tracker has expired a server that reports to this one")
 		f.advance(time.Second)
 		f.disconnect(server)
-		f.advance(rollout.LossTimeout / 2)
+		f.advance(rollout.RemovalDelay / 2)
 		require.Equal(t, membership.RemovalExpired, f.findRemovalCause("pod"))
-		require.Equal(t, rollout.LossTimeout/2, f.getOnlyControlledServer(f.startedAt).SilentTime)
-		f.advance(rollout.LossTimeout / 2)
+		require.Equal(t, rollout.PresenceSilent, f.getOnlyControlledServer(f.startedAt).Presence)
+		f.advance(rollout.RemovalDelay / 2)
 		require.Empty(t, f.listControlledServers(f.startedAt)[record.DefaultChannel])
 	})
 }
@@ -120,24 +119,5 @@ func TestStaleFollowerAddsNoServerWhoseTombstoneIsCompacted(t *testing.T) {
 		}
 		leader.relayFrom(follower)
 		require.Empty(t, leader.controller.relayedReports)
-	})
-}
-
-func TestOnlyTheNextProcessFollowsACleanExit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		leader, follower := newFixture(t), newFixture(t)
-		first := newEphemeralNode("pod")
-		follower.connect(first)
-		follower.advance(minCatchUpTime)
-		follower.depart(first)
-		for _, expected := range []bool{true, false} {
-			next := newEphemeralNode("pod")
-			follower.connect(next)
-			follower.advance(reconcileInterval)
-			leader.relayFrom(follower, "pod")
-			require.Equal(t, expected, follower.getOnlyControlledServer(follower.startedAt).FollowsCleanExit)
-			require.Equal(t, expected, leader.getOnlyControlledServer(leader.startedAt).FollowsCleanExit)
-			follower.disconnect(next)
-		}
 	})
 }

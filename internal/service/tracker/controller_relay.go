@@ -10,8 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
@@ -65,7 +65,7 @@ func (t *Tracker) newRelayRequest() *trackerpb.RelayRequest {
 	now := time.Now()
 	maps.DeleteFunc(t.controller.relayedReports, func(name string, relayed *relayedReport) bool {
 		_, isMember := t.replica.FindMember(name)
-		return !isLeader || !isMember && now.Sub(relayed.answeredAt) > rollout.LossTimeout || t.nodes[name] != nil && t.nodes[name].isReachable(now)
+		return !isLeader || !isMember && now.Sub(relayed.answeredAt) > rollout.RemovalDelay || t.nodes[name] != nil && t.nodes[name].isReachable(now)
 	})
 	if !isLeader || t.handshakes.HasBacklog(now) { // the missing servers are then mostly in its own queue
 		return nil
@@ -110,7 +110,6 @@ func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.Relay
 		status := &trackerpb.NodeStatus{
 			Member: entry, Details: &trackerpb.Details{Channels: known.lastReport.details.GetChannels(), RecordPosition: known.lastReport.details.GetRecordPosition()},
 			SilentMilliseconds: t.measureSilence(known.lastReport, now).Milliseconds(), InstanceId: known.lastReport.instanceID,
-			FollowsCleanExit: known.lastReport.followsCleanExit,
 		}
 		for _, activation := range known.lastReport.activations {
 			status.HealthyMilliseconds = append(status.HealthyMilliseconds, known.lastReport.measureHealthyTime(activation).Milliseconds())
@@ -141,7 +140,7 @@ func (t *Tracker) storeRelayedReports(statuses []*trackerpb.NodeStatus) {
 			continue
 		}
 		relayed := &report{instanceID: status.GetInstanceId(), details: status.GetDetails(), receivedAt: now.Add(-time.Duration(status.GetSilentMilliseconds()) * time.Millisecond)}
-		relayed.activations, relayed.followsCleanExit = decodeActivations(relayed.details, stored.report.activations, relayed.receivedAt), status.GetFollowsCleanExit()
+		relayed.activations = decodeActivations(relayed.details, stored.report.activations, relayed.receivedAt)
 		for index, milliseconds := range status.GetHealthyMilliseconds() {
 			if index < len(relayed.activations) && relayed.activations[index].IsHealthy() {
 				relayed.activations[index].healthySince = relayed.receivedAt.Add(-time.Duration(milliseconds) * time.Millisecond)

@@ -5,9 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -19,8 +18,6 @@ type activationReport struct {
 	name string
 	// healthySince is the arrival of the first of the consecutive healthy reports on one release, or zero.
 	healthySince time.Time
-	// awaitedSince is the same for AwaitedPosition.
-	awaitedSince time.Time
 }
 
 // decodeActivations returns the activations of details, which arrived at now and follow previous.
@@ -31,13 +28,10 @@ func decodeActivations(details *trackerpb.Details, previous []activationReport, 
 			index = max(0, slices.IndexFunc(previous, func(other activationReport) bool { return other.name == encoded.GetName() }))
 		}
 		channel := fleetstatus.DecodeActivation(encoded)
-		activation := activationReport{Report: channel.ToControllerReport(), name: channel.Name, awaitedSince: now}
-		if index < len(previous) && previous[index].name == activation.name && previous[index].AwaitedPosition == activation.AwaitedPosition {
-			activation.awaitedSince = previous[index].awaitedSince
-		}
+		activation := activationReport{Report: channel.ToControllerReport(), name: channel.Name}
 		if activation.IsHealthy() {
 			activation.healthySince = now
-			if index < len(previous) && previous[index].name == activation.name && previous[index].RunningPosition == activation.RunningPosition && previous[index].IsHealthy() {
+			if index < len(previous) && previous[index].IsHealthy() && previous[index].getPeriod() == activation.getPeriod() {
 				activation.healthySince = previous[index].healthySince
 			}
 		}
@@ -46,11 +40,9 @@ func decodeActivations(details *trackerpb.Details, previous []activationReport, 
 	return activations
 }
 
-func (a activationReport) measureRequestTime(now time.Time) time.Duration {
-	if a.AwaitedPosition == (record.Position{}) {
-		return 0
-	}
-	return now.Sub(a.awaitedSince)
+// getPeriod is equal for two healthy reports if the server was healthy throughout.
+func (a *activationReport) getPeriod() [3]any {
+	return [...]any{a.name, a.RunningPosition, a.HealthyPeriodID}
 }
 
 // omitHealthyTime returns a copy of activations in which a gap between two reports does not count as healthy.
@@ -84,23 +76,18 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 		}
 	}
 	t.controller.servers = servers
-	listeningTime, fleet := min(now.Sub(leaderSince), t.measureListeningTime(now)), t.ledger.GetNewest().GetState()
-	for _, listed := range t.listKnownServers(now, listeningTime) {
-		member, topologyMember, status := listed.member, listed.member.ToTopologyMember(), listed.status
-		isReachable := t.controller.reportOrder.acceptReport(&fleet, topologyMember, status, listed.isReachable, now)
-		hasLeft := listed.removalCause == membership.RemovalDeparted && !isReachable
+	listeningTime := min(now.Sub(leaderSince), t.measureListeningTime(now))
+	for _, listed := range t.listKnownServers(now) {
+		status := listed.status
 		server := rollout.Server{
-			Member: topologyMember, HasReport: status.details != nil, IsReachable: isReachable,
-			HasDeparted: member.GetHasDeparted() && !isReachable || hasLeft, HasLeft: hasLeft, JoinPosition: listed.joinPosition,
-			SilentTime: min(t.measureSilence(status, now), listeningTime), FollowsCleanExit: status.followsCleanExit, RemovalPosition: listed.removalPosition,
-			RecordPosition: record.DecodePosition(status.details.GetRecordPosition()),
+			Member: listed.member.ToTopologyMember(), Presence: listed.classifyPresence(min(t.measureSilence(status, now), listeningTime)),
+			HasReport: status.details != nil, RecordPosition: record.DecodePosition(status.details.GetRecordPosition()),
 		}
-		for _, activation := range t.listActivations(member, status) {
-			server.Report, server.HealthyTime, server.RequestTime = activation.Report, status.measureHealthyTime(activation), activation.measureRequestTime(now)
+		for _, activation := range t.listActivations(listed.member, status) {
+			server.Report, server.HealthyTime = activation.Report, status.measureHealthyTime(activation)
 			servers[activation.name] = append(servers[activation.name], server)
 		}
 	}
-	t.controller.reportOrder.removeUnlisted(now)
 	return servers
 }
 

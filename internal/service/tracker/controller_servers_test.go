@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -54,11 +54,11 @@ func TestSilenceCountsOnlyWhileTheTrackerLeadsAndRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.startFleet(1)[0].isSilent = true
-		f.advance(rollout.LossTimeout)
-		require.Equal(t, rollout.LossTimeout, f.getOnlyControlledServer(f.startedAt).SilentTime)
-		require.Equal(t, time.Second, f.getOnlyControlledServer(time.Now().Add(-time.Second)).SilentTime)
+		f.advance(rollout.RemovalDelay)
+		require.Equal(t, rollout.PresenceSilent, f.getOnlyControlledServer(f.startedAt).Presence)
+		require.LessOrEqual(t, f.getOnlyControlledServer(time.Now().Add(-time.Second)).Presence, rollout.PresenceReconnecting)
 		time.Sleep(time.Minute)
-		require.Less(t, f.getOnlyControlledServer(f.startedAt).SilentTime, rollout.SilenceTimeout, "the tracker was paused")
+		require.LessOrEqual(t, f.getOnlyControlledServer(f.startedAt).Presence, rollout.PresenceReconnecting, "the tracker was paused")
 	})
 }
 
@@ -77,7 +77,7 @@ func TestServerThatOnlyAFollowerReachesIsReachable(t *testing.T) {
 			leader.storeRelayedReports(response.GetNodes())
 			require.Equal(t, follower.getOnlyControlledServer(follower.startedAt), leader.getOnlyControlledServer(leader.startedAt))
 			leader.advance(relayTimeout)
-			require.False(t, leader.getOnlyControlledServer(leader.startedAt).IsReachable)
+			require.NotEqual(t, rollout.PresenceReporting, leader.getOnlyControlledServer(leader.startedAt).Presence)
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -127,16 +127,16 @@ func TestOverloadCountsNeitherAsSilenceNorAsHealth(t *testing.T) {
 				f.disconnect(nodes[1])
 
 				setOverload(f, true)
-				f.advance(2 * rollout.LossTimeout)
+				f.advance(2 * rollout.RemovalDelay)
 				require.Zero(t, listServers()[0].HealthyTime)
-				require.Zero(t, listServers()[1].SilentTime)
+				require.LessOrEqual(t, listServers()[1].Presence, rollout.PresenceReconnecting)
 				snapshot := f.GetSnapshot()
 				require.False(t, snapshot.IsAbsent(&snapshot.Nodes[1]))
 
 				setOverload(f, false)
 				f.advance(10 * time.Second)
 				require.Equal(t, 10*time.Second, listServers()[0].HealthyTime)
-				require.Equal(t, 10*time.Second, listServers()[1].SilentTime)
+				require.Equal(t, rollout.PresenceSilent, listServers()[1].Presence)
 			})
 		})
 	}
@@ -154,9 +154,9 @@ func TestWaitForAnUploadSlotIsNoSilence(t *testing.T) {
 		}
 		f.advance(rollout.SilenceTimeout + time.Second)
 		servers := f.listControlledServers(leaderSince)[record.DefaultChannel]
-		require.True(t, slices.ContainsFunc(servers, func(server rollout.Server) bool { return !server.IsReachable }))
+		require.True(t, slices.ContainsFunc(servers, func(server rollout.Server) bool { return server.Presence != rollout.PresenceReporting }))
 		for _, server := range servers {
-			require.Less(t, server.SilentTime, rollout.SilenceTimeout)
+			require.LessOrEqual(t, server.Presence, rollout.PresenceReconnecting)
 		}
 	})
 }

@@ -31,8 +31,6 @@ type report struct {
 	rates       []releaseRate      // in the order of progress.VerifiedBytes
 	size        reportSize
 	isDiscarded bool // by discardReport
-	// followsCleanExit is as in rollout.Server.
-	followsCleanExit bool
 }
 
 // releaseRate measures the verified bytes of one release.

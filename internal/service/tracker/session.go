@@ -182,7 +182,6 @@ func (t *Tracker) handleHello(identity credentials.Identity, message *trackerpb.
 		// A reconnection does not restart a bake.
 		opened.report.activations = omitHealthyTime(known.lastReport.activations, now.Sub(known.lastReport.receivedAt))
 	}
-	t.controller.cleanExits.recordStart(opened)
 	if err := t.applyReport(opened, message, now); err != nil {
 		return nil, err
 	}

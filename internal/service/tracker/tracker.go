@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
@@ -128,7 +129,7 @@ func New(config Config) (*Tracker, error) {
 		topology:             trackerpb.NewTopology(config.SiteLinks),
 		refusalLog:           rate.Sometimes{Interval: refusalLogInterval},
 		reports:              openReportStore(config.StateDirectory, config.Logger),
-		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}, reportOrder: reportOrder{}},
+		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}},
 		counters:             newCounters(),
 		probeProcess:         probeProcess,
 		handshakes:           transport.NewHandshakeQueue(trackerpb.StreamProtocol),
@@ -157,6 +158,10 @@ func New(config Config) (*Tracker, error) {
 	tracker.controller.saved.Log.State = controllerState
 	tracker.continuity = config.Ledger.TrackContinuity()
 	tracker.hasLostDisk.Store(tracker.continuity.HasStartedEmpty || tracker.continuity.HasStartedStale)
+	if tracker.continuity.HasStartedStale { // The state of any other member supersedes that of a backup.
+		controllerState = controllerState.MarkIncomplete()
+		controllerState.Version = min(controllerState.Version, rollout.DiscardedVersion)
+	}
 	tracker.mountFile = newMountFile(config.StateDirectory)
 	group, err := trackergroup.New(trackergroup.Config{
 		ControllerState: controllerState, OnControllerChange: tracker.controller.notifyChange, MayHaveOldDisk: tracker.hasLostDisk.Load() || !tracker.mountFile.isCurrent(),

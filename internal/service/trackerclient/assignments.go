@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/trackerpb"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -14,7 +14,7 @@ func TestServerFollowsTheNewestAssignmentOfItsOwnGroup(t *testing.T) {
 	const ownGroupID, otherGroupID = 1, 2
 	newAssignment := func(version uint64) rollout.Assignment {
 		position := record.Position{Generation: 1, Sequence: version}
-		return rollout.Assignment{GrantedPosition: position, ConfirmedPosition: position}
+		return rollout.Assignment{Grant: rollout.Grant{Position: position}, SucceededPosition: position}
 	}
 	var table assignmentTable
 	streams := []*stream{{address: "a"}, {address: "b"}, {address: "c"}}

@@ -17,8 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rackswarm/internal/core/activationstate"
+	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"
@@ -40,8 +40,8 @@ type agent struct {
 	isFrozen atomic.Bool
 
 	mutex       sync.Mutex
-	machine     activationstate.Machine
-	inputs      activationstate.Inputs
+	machine     agentstate.Machine
+	inputs      agentstate.Inputs
 	stateTimer  fleetstatus.StateTimer
 	release     *record.Release // the active one
 	downloading interval
@@ -55,9 +55,9 @@ func newAgent(ctx context.Context, config *WorkerConfig, index int, pool *entryP
 	for distance := range sourceRackCount {
 		a.sources = append(a.sources, config.describeNode((index+(distance+1)*maxRackSize)%config.ServerCount).Location)
 	}
-	a.machine = activationstate.Start(activationstate.Config{
+	a.machine = agentstate.Start(agentstate.Config{
 		Self: a.self, Channel: record.DefaultChannel, HasActivationHook: true, MaxReloadPercent: 25, MaxFailureCount: 2, RetainedCount: 2,
-	}, activationstate.State{}, manifest.Digest{}, false)
+	}, agentstate.State{}, manifest.Digest{})
 	trusted, err := credentials.Load(filepath.Join(config.Directory, credentialsDirectoryName, credentials.NodeDirectory))
 	if err != nil {
 		return nil, err
@@ -129,15 +129,15 @@ func (a *agent) advanceState(now time.Time) (deadline time.Time) {
 		}
 		if !a.hookEndsAt.IsZero() {
 			a.hookEndsAt = time.Time{}
-			a.machine.FinishAction(activationstate.Result{Duration: a.config.HookTime})
+			a.machine.FinishAction(agentstate.Result{Duration: a.config.HookTime})
 		}
 		switch a.machine.Decide(a.inputs).Kind {
-		case activationstate.ActionNone:
+		case agentstate.ActionNone:
 			return deadline
-		case activationstate.ActionLoad:
+		case agentstate.ActionLoad:
 			a.hookEndsAt = now.Add(a.drawDuration(a.config.HookTime))
 		default:
-			a.machine.FinishAction(activationstate.Result{})
+			a.machine.FinishAction(agentstate.Result{})
 		}
 	}
 	return deadline

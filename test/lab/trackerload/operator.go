@@ -6,11 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
@@ -79,8 +77,7 @@ func (r *run) waitUntil(ctx context.Context, isDone func(*fleetstatus.Snapshot) 
 	return r.client.WatchSnapshots(ctx, trackerclient.WatchOptions{OnOutage: func(error) {}}, func(snapshot *fleetstatus.Snapshot) (bool, error) {
 		if active := snapshot.State.GetChannel(record.DefaultChannel).Active; active != nil && active.Name == secondReleaseName {
 			failures := snapshot.Controller.ListFailures(snapshot.State, record.DefaultChannel, active.Position)
-			// A new Raft cluster cannot know whether the previous one has granted a silent server.
-			if failures = slices.DeleteFunc(failures, func(failure rollout.Failure) bool { return failure.Phase == rollout.PhaseUnknown }); len(failures) > 0 {
+			if len(failures) > 0 {
 				return false, fmt.Errorf("the controller counts %d servers against release %s, expected none; the first is %+v", len(failures), active.Name, failures[0])
 			}
 		}

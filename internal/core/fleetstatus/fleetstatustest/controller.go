@@ -3,17 +3,16 @@ package fleetstatustest
 import (
 	"slices"
 
+	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 )
 
-// The entries of a server whose hook has failed, that has crashed after its hook and runs again, and that is silent or lost during its hook.
+// The entries of a server whose hook has failed, that has crashed after its hook and runs again, and that has a grant.
 var (
 	FailedEntry  = rollout.Entry{Phase: rollout.PhaseFailed, Cause: "activation hook failed: exit status 1"}
-	CrashedEntry = rollout.Entry{Phase: rollout.PhaseObserved, Cause: "the server has crashed"}
-	SilentEntry  = rollout.Entry{Phase: rollout.PhaseGranted, Presence: rollout.PresenceSilent}
-	LostEntry    = rollout.Entry{Phase: rollout.PhaseGranted, Presence: rollout.PresenceLost}
+	CrashedEntry = rollout.Entry{Phase: rollout.PhaseFaulted, Cause: "the server has crashed"}
+	GrantedEntry = rollout.Entry{Phase: rollout.PhaseGranted}
 )
 
 // EditRollout returns the controller's rollout of release in the default channel of snapshot, which it adds if necessary.
@@ -21,7 +20,7 @@ func EditRollout(snapshot *fleetstatus.Snapshot, release *record.Release) *rollo
 	channel := snapshot.Controller.Channels[record.DefaultChannel]
 	if channel.FindRollout(release.Position) == nil {
 		channel.Rollouts = append(channel.Rollouts, &rollout.Rollout{
-			Position: release.Position, ReleaseName: release.Name, InheritsFailures: !release.IsRollback, Entries: map[string]rollout.Entry{},
+			Position: release.Position, ReleaseName: release.Name, Entries: map[string]rollout.Entry{},
 		})
 		slices.SortFunc(channel.Rollouts, func(a, b *rollout.Rollout) int { return a.Position.Compare(b.Position) })
 	}

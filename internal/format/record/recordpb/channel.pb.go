@@ -675,9 +675,11 @@ type Plan struct {
 	// The release of the servers that the plan has not reached.
 	Fallback *Release `protobuf:"bytes,6,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// The operator consents to a rollback to the fallback if the plan fails.
-	RollsBack     bool `protobuf:"varint,7,opt,name=rolls_back,json=rollsBack,proto3" json:"rolls_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RollsBack bool `protobuf:"varint,7,opt,name=rolls_back,json=rollsBack,proto3" json:"rolls_back,omitempty"`
+	// A granted server that is not healthy and reporting for this long has failed. 0 waits indefinitely.
+	ProgressTimeoutMilliseconds int64 `protobuf:"varint,8,opt,name=progress_timeout_milliseconds,json=progressTimeoutMilliseconds,proto3" json:"progress_timeout_milliseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -757,6 +759,13 @@ func (x *Plan) GetRollsBack() bool {
 		return x.RollsBack
 	}
 	return false
+}
+
+func (x *Plan) GetProgressTimeoutMilliseconds() int64 {
+	if x != nil {
+		return x.ProgressTimeoutMilliseconds
+	}
+	return 0
 }
 
 // Channel is the state of one sequence of releases.
@@ -1154,7 +1163,7 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\"C\n" +
 	"\x04Step\x12;\n" +
-	"\tselectors\x18\x01 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"\xe3\x02\n" +
+	"\tselectors\x18\x01 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"\xa7\x03\n" +
 	"\x04Plan\x12H\n" +
 	"\x10release_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\x12/\n" +
 	"\x05steps\x18\x02 \x03(\v2\x19.rackswarm.record.v1.StepR\x05steps\x12+\n" +
@@ -1163,7 +1172,8 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x13max_failure_percent\x18\x05 \x01(\x05R\x11maxFailurePercent\x128\n" +
 	"\bfallback\x18\x06 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\bfallback\x12\x1d\n" +
 	"\n" +
-	"rolls_back\x18\a \x01(\bR\trollsBack\"\xa8\v\n" +
+	"rolls_back\x18\a \x01(\bR\trollsBack\x12B\n" +
+	"\x1dprogress_timeout_milliseconds\x18\b \x01(\x03R\x1bprogressTimeoutMilliseconds\"\xa8\v\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +

@@ -1,0 +1,58 @@
+# Advancing on evidence
+
+## Problem
+
+The controller kept its state in memory, so it might have forgotten anything, and it inferred why a server was absent.
+An entry had 7 phases, 4 presences and 12 flags, and servers stored clean exits, restores, cordons and a backup of the controller's failures.
+`core/rollout` had 283 boolean operators per 1,000 lines. A model's review traced 38 of 200 sampled bugs, and 11 known issues, to that inference and to the agents' chains of fallbacks.
+Recorded histories, also by a model, showed the result in plain use: a rollback took twice a rack's limit out of service, a failed `deploy` spread by itself, and one clean reboot rolled a good plan back.
+The old design is in commit `c0ddc4a6`, and [rollout-controller.md](rollout-controller.md) describes it.
+
+## Design
+
+[docs/activation.md](../docs/activation.md) has the rules. An entry has one phase, and one table moves it. Halts, steps and grants are three separate stages.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is a crash? | A new boot ID, unless a pass has logged the agent's shutdown | A marker on the server's disk, which a restore erases or forges |
+| Who times the bake? | The trackers, from reports. The agent's `healthy_period_id` changes with every interruption. | A duration from the agent: a paused process would count time without checks. The trackers alone: they miss an unhealthy period behind a partition. |
+| From when does `--progress-timeout` count? | The grant, or the last healthy report | Only the grant: in a long bake, any later reconnection would fail the plan. |
+| Its default | 30 minutes, above two default hook timeouts | None: a preempted ephemeral canary would block `deploy` for good, even with `--max-failures`. |
+| A server that is down before its turn | It needs one baked server in its place, as before | Waiting for it: among 480 servers one is always down. A count fixed at the step's start: a scale-in would stall the plan. |
+| When does a halt end? | It is derived anew only when the number of failures falls, which only a command causes | Deriving it in each pass: joining servers ended a halt by a majority. |
+| Failures at an earlier position of a release | Copied once, when the rollout starts | Looked up through a chain of rollouts at every use |
+| Lost state | Unfinished rollouts halt, and do not roll back | Restoring failures from servers, 600 lines. One position remains: a server reports the last success, or every finished plan would halt. |
+| A dead server's slot | Held against its own release; other releases keep one slot | Freed at once: 3 of 8 out of service. Always held: in a rack of 4, a dead server would block the rollback. |
+| Two channels on one server | One slot, and a lock on the server for hooks with a drain | One grant at a time: reverts and undrains have no grant, so they would still overlap. |
+| A failed server | It takes a slot only while it has another release to activate | Always: one tolerated failure would block a rack of 4. |
+
+## Wrong guesses
+
+- **Dropping the entries at the success.** It made the state small, but a restored, cordoned server then ran the hook of its old release (`TestRestoreRunsNoHookOfAReplacedRelease`). They now stay unchanged, so the success is a small log entry anyway.
+- **An empty state beside a published release is a lost one.** A new fleet's first `publish` can commit before the controller's first pass, and nearly every simulated fleet then started halted. A tracker now decides by the first record that it sees.
+- **A retry on an absent server is a failure again.** Seed 70 of the simulation found the halt ending at that server's return, without a command. A retry now waits like any silence.
+- **An interrupted hook needs no stored flag.** A hook that kills its agent then repeats during a `pause`, and keeps the server from downloading the fix. The flag stays, but counts as no failure.
+
+## Costs
+
+CHANGELOG.md lists what users lose. In addition:
+
+- A hook that kills only its agent repeats under `publish` until a fix or a command. It holds one slot of its rack meanwhile.
+- A reboot whose shutdown no leader has seen counts as a crash.
+- A release that makes ephemeral servers exit cleanly looks like a scale-in. It passes no step, but `publish` does not halt.
+- `publish` still has no bake, which would slow every rollout.
+
+## Replaced tests
+
+These demanded behavior that was removed. Nobody but their author has checked the replacements yet.
+
+| Removed or changed | Demanded | Now |
+|---|---|---|
+| The scenarios of `test/control` | Failure backups, clean exits, lost disks, moved halts, counts of replacements | `plan_test.go`, `publish_test.go`, and four seeded tests with the invariants of `invariants_test.go` |
+| `TestReleaseThatKillsItsServersAfterTheHookHasFailed`, `TestReportShowsAFailureThatFollowsTheLastHook`, `TestNoCommandExcusesTheCrashOfMostServers`, `TestReturningServersResolveASignedUnknownOutcome` | Silence after a success changes the outcome | Removed. `TestReleaseThatKillsItsServersDuringTheBakeHasFailed` covers crashes before it. |
+| That test, `TestNoCommandMakesAReleaseGoodThatCrashedMostServers`, `TestCanariesThatCrashedAndRebootedRefuseThePromotion`, `TestServerRevertsFromReleaseThatCrashedIt`, `TestChownAfterACrashDuringTheHookKeepsTheRevert`, `TestFailuresInTwoRacksHaltTheFleet` | A killed agent is a crash | The same assertions with a new boot ID. `TestRestartOfTheCanaryFailsNoPlan` is the converse. |
+| `TestReleaseThatCrashesItsHostsHaltsTheRack`, `TestClearHaltContinuesTheRolloutWithoutTheFailedServers`, `TestMaxUnavailableNeverExcusesServerThatDiedInItsHook`, `TestPauseWithholdsACrashedHook` | Silence is a failure | The others wait for the slot, and no further server switches. |
+| `TestHaltOfAFirstReleaseOutlastsTheDisksOfTheTrackerAndTheFailedServer` | Servers restore the failures | The rollout is halted until `clear-halt`. |
+| `TestHaltAndHungHookAffectOnlyTheirChannel` | Each channel has its own slots | The rack has a second slot. |
+| `TestRollbackRunsTheHookAfterTheWholeFleetIsRestored`, `TestRevertedServerWithoutItsStateDoesNotRetry` | A restore repeats the hook | The first is removed. The second requires that no hook runs. |
+| Unit tests of faults, unproven disks, chains of fallbacks, retries after a repair and survival | Those mechanisms | `TestGrantNamesItsFallback`, `TestEarlierDiskLoadsNothingBelowTheLoggedRelease`, `TestServiceHasTheHookTimeoutToLoad` |
