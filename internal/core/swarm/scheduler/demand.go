@@ -37,7 +37,6 @@ type demand struct {
 	bypass          bypass
 	entryGroup      *groupContent // nil if it is this one
 	isEntryGroup    bool          // and may import from other sites
-	isMeshed        bool          // a few pods surround a seed at the spine, and trade as sites do, without trees
 	enteredAt       time.Time     // when a piece last came from another site, or none was expected
 	entryStallCount int
 	missingByStripe [stripeCount]int

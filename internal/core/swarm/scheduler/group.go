@@ -111,23 +111,13 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 	}
 	siblings := relaysBySite[s.Self.Site]
 	c.entryGroup = s.chooseEntryGroup(c, siblings)
-	hasSeedAtSpine := c.advertised.HasSeed && s.groupName == formatPodName(s.Self.Site, "")
-	if c.entryGroup != nil {
-		hasSeedAtSpine = c.entryGroup.HasSeed && c.entryGroup.site.isAtSpine()
-	}
-	c.isMeshed = hasSeedAtSpine && len(siblings) <= s.Tuning.MaxGroupRackCount
 	// A site with a complete group needs no other site.
 	c.isEntryGroup = c.advertised.HasSeed || (c.entryGroup == nil && !slices.ContainsFunc(siblings, func(state *groupContent) bool { return !state.IsDownloading }))
 	for siteName, relays := range relaysBySite {
-		switch {
-		case siteName != s.Self.Site:
-			s.chooseExporters(c, relays)
-		case c.isMeshed:
-			for _, sibling := range relays {
-				sibling.assignStripes(allStripes)
-			}
-		default:
+		if siteName == s.Self.Site {
 			s.chooseParents(c, relays)
+		} else {
+			s.chooseExporters(c, relays)
 		}
 	}
 	for _, state := range c.sites {
