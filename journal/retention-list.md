@@ -14,6 +14,19 @@ The record lists the retained releases, and only a signed command shortens the l
 That needs no promise from the origin, which deletes a listed release only beyond its own `--retain-releases`, and only if an origin with a higher number has it. The order is strict, so the highest holder never deletes.
 
 `TestNoNodeDeletesTheLastCopyOfAListedRelease` runs the real policy, planners and answers in 200 seeded histories, with lagging records, lost disks, and checks that are separate from their deletions.
+It fails in 127 of them if nothing counts as listed, and in 3 if origins rely on any copy of each other.
+
+## Results
+
+Measured with real processes on one machine, at a load of 36 to 71:
+
+| Case | Before | After |
+|---|---|---|
+| Releases that survive the loss of the only origin's disk, of five | 2 | 5 |
+| Ten publications to an origin with room for under nine | The ninth is refused | All succeed |
+| `rollback --wait` by four releases of 128 MiB, two agents on loopback, five runs | 0.91 to 1.49 s, with a download | 0.66 to 0.99 s |
+| An agent's CPU time for each of those publications | 0.53 to 0.70 s | 0.53 to 0.68 s |
+| Releases on an agent with spare room | 2 | 7 |
 
 ## Options
 
@@ -31,6 +44,7 @@ That needs no promise from the origin, which deletes a listed release only beyon
 
 - A server with room for only two releases needs an origin for each rollout, and waits for its reread. Before, it deleted the previous release unchecked.
 - Each release that leaves the servers costs an origin one read of it.
+- An agent without `--retain-releases` uses its spare disk space.
 - A small second origin needs its own `--retain-releases`.
 
 ## Tests that were replaced

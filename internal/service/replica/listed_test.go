@@ -224,3 +224,16 @@ func TestEveryCommittedReleaseIsListedUntilTheRecordHasAList(t *testing.T) {
 	f.retained = newRetainedIndex(f.state)
 	f.requireClasses(t, map[string]retention.Class{"v1": retention.ClassExpired})
 }
+
+// The seeded histories lose a copy only if both conditions are missing.
+func TestOriginReliesOnlyOnALastingCopyOfAnOriginWithAHigherCount(t *testing.T) {
+	config := Config{IsOrigin: true, RetainedReleaseCount: 3}
+	for _, testCase := range []struct {
+		retainedCount uint32
+		isLasting     bool
+		expected      copyEvidence
+	}{{4, true, evidenceIntact}, {0, true, evidenceIntact}, {3, true, evidenceAbsent}, {4, false, evidenceAbsent}} {
+		holdings := []*replicapb.Holding{{IsComplete: true, IsLasting: testCase.isLasting}}
+		require.Equal(t, testCase.expected, config.evaluateAnswer(&replicapb.HoldingsResponse{RetainedCount: testCase.retainedCount, Holdings: holdings}), "%+v", testCase)
+	}
+}
