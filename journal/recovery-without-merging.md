@@ -17,6 +17,7 @@ No position changes, so P4 needs no special case: a server on a later discarded 
 | Which nodes adopt a recovery | Those whose record it names in its lineage | Every node with a lower epoch, which would make the lineage unnecessary. A recovery on a cut-off site would then silently undo the majority's commands and revocations when the link returns, and nobody could list them. |
 | The default history | The highest, unless it has only been recovered | The highest alone: a recovery always has the higher epoch, so an idle site would beat a working majority. |
 | A backup that nodes have passed | Their later record continues | Discarding those commands loses confirmed ones for no gain. |
+| Moves in stored records | Still read, in about 110 lines | Ignoring them: a server keeps the old position of a moved release until the channel's next command, so an upgrade could switch a canary back. |
 | Bringing servers to `--release` | A `rollback` afterwards | A new position in the recovery record must also move the staged release, the canaries, the plan and its fallback, which was the old design. |
 
 ## Costs

@@ -6,11 +6,10 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// Positions do not order the commands of two histories. The stored records include those of a
-// history that "trackers recover --release" has rejected, whose rollbacks withdraw nothing that only the chosen one has.
+// Positions do not order the commands of two histories, and the stored records include those of a discarded one.
 
-// findRejectedRollouts returns the positions of the discarded rollouts, of the rollbacks that the recoveries in records have
-// rejected, and of the rollouts that those withdraw in their own history. records are in ascending order.
+// findRejectedRollouts returns the positions of the rollouts that the recoveries in records have discarded,
+// and of those that a discarded rollback withdraws. records are in ascending order.
 func findRejectedRollouts(records []*record.Record, channelName string) map[record.Position]bool {
 	isRejected := map[record.Position]bool{}
 	for index, recovery := range records {
@@ -19,29 +18,6 @@ func findRejectedRollouts(records []*record.Record, channelName string) map[reco
 			for _, position := range listDiscardedPositions(listAncestors(records[:index], recovery), recovery, channelName) {
 				isRejected[position] = true
 			}
-		}
-		chosen := recovery.State.GetChannel(channelName).Active
-		if recovery.State.Action != record.ActionRecoverGroup || chosen == nil || chosen.SelectedPosition != recovery.State.Position {
-			continue
-		}
-		merged := listAncestors(records[:index], recovery)
-		parents := record.ListHeads(merged...)
-		for _, rollback := range merged {
-			if rollback.State.Action != record.ActionRollback || rollback.State.ActionChannel != channelName {
-				continue
-			}
-			position := rollback.State.Position
-			otherParents := slices.DeleteFunc(slices.Clone(parents), func(parent *record.Record) bool { return parent.DescendsFrom(rollback) })
-			isKept := len(otherParents) == 0 || slices.ContainsFunc(parents, func(parent *record.Record) bool {
-				return parent.DescendsFrom(rollback) && hasSelectedSince(parent.State.GetChannel(channelName), chosen, position)
-			}) || slices.ContainsFunc(records[index:], func(later *record.Record) bool { return hasRollout(later.State.GetChannel(channelName), position) })
-			if isKept {
-				continue
-			}
-			for _, withdrawn := range listWithdrawnPositions(listAncestors(merged, rollback), channelName) {
-				isRejected[withdrawn] = true
-			}
-			isRejected[position] = true
 		}
 	}
 	return isRejected
@@ -87,20 +63,6 @@ func findPreviousState(records []*record.Record, index int) record.State {
 		}
 	}
 	return record.State{}
-}
-
-// hasSelectedSince reports whether channel has activated or staged release at or above position.
-func hasSelectedSince(channel record.Channel, release *record.Release, position record.Position) bool {
-	return slices.ContainsFunc(append(listPointers(channel.Recent), channel.Active, channel.Staged), func(own *record.Release) bool {
-		return own != nil && own.Name == release.Name && own.ManifestDigest == release.ManifestDigest && own.Position.Compare(position) >= 0
-	})
-}
-
-// hasRollout reports whether channel names an activation at position.
-func hasRollout(channel record.Channel, position record.Position) bool {
-	hasPosition := func(release *record.Release) bool { return release != nil && release.Position == position }
-	return hasPosition(channel.Active) || hasPosition(channel.ReplacedRollback) ||
-		slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool { return hasPosition(&past.Release) })
 }
 
 // listWithdrawnPositions returns the positions of the rollouts that the rollback at the end of history withdraws.

@@ -50,6 +50,12 @@ func (h *forkedHistory) addRecord(action record.Action, release *record.Release,
 	return added
 }
 
+func (h *forkedHistory) addRecovery(selected, discarded *record.Record) *record.Record {
+	recovery := h.addRecord(record.ActionRecoverGroup, nil, selected, discarded)
+	recovery.State.SelectedHistoryID = selected.GetHistoryID()
+	return recovery
+}
+
 // newFailedSnapshot returns the snapshot of a fleet whose server has failed on the active release of head.
 func newFailedSnapshot(head *record.Record) *fleetstatus.Snapshot {
 	channel := head.State.GetChannel(record.DefaultChannel)
@@ -77,11 +83,11 @@ func TestRejectedRollbackWithdrawsOnlyTheReleasesOfItsOwnHistory(t *testing.T) {
 			}
 			rejected = h.addRecord(record.ActionRollback, v1, rejected)
 			withoutRecovery := &forkedHistory{slices.Clone(h.records)}
-			require.Equal(t, "v1", h.findRollbackTarget(h.addRecord(record.ActionRecoverGroup, v3, chosen, rejected)))
+			require.Equal(t, "v1", h.findRollbackTarget(h.addRecovery(chosen, rejected)))
 
 			h = withoutRecovery
 			chosen = h.addRecord(record.ActionPublish, v3, h.addRecord(record.ActionPublish, &record.Release{Name: "fix", ManifestDigest: v2.ManifestDigest}, chosen))
-			require.Equal(t, "fix", h.findRollbackTarget(h.addRecord(record.ActionRecoverGroup, v3, chosen, rejected)))
+			require.Equal(t, "fix", h.findRollbackTarget(h.addRecovery(chosen, rejected)))
 		})
 	}
 }
@@ -95,7 +101,7 @@ func TestRollbackTargetRespectsARollbackThatARecoveryKept(t *testing.T) {
 			if isBeforeFork {
 				common = rollback
 			}
-			recovery := h.addRecord(record.ActionRecoverGroup, v3, h.addRecord(record.ActionPublish, v3, rollback), h.addRecord(record.ActionRecoverGroup, nil, common))
+			recovery := h.addRecovery(h.addRecord(record.ActionPublish, v3, rollback), h.addRecord(record.ActionRecoverGroup, nil, common))
 			recovery.State.Channels[record.DefaultChannel] = record.Channel{Active: recovery.State.GetChannel(record.DefaultChannel).Active} // as from version 3 parents
 			require.Equal(t, "v1", h.findRollbackTarget(recovery))
 		})
@@ -126,8 +132,7 @@ func TestReleaseOfADiscardedHistoryIsNoRollbackTarget(t *testing.T) {
 		h, common := newCommonHistory()
 		selected := h.addRecord(record.ActionLimit, nil, h.addRecord(record.ActionPublish, v3, common))
 		discarded := h.addRecord(record.ActionPublish, &record.Release{Name: "discarded", ManifestDigest: v2.ManifestDigest}, h.addRecord(record.ActionRecoverGroup, nil, common))
-		recovery := h.addRecord(record.ActionRecoverGroup, nil, selected, discarded)
-		recovery.State.SelectedHistoryID = selected.GetHistoryID()
+		recovery := h.addRecovery(selected, discarded)
 		h.records = slices.DeleteFunc(h.records, func(stored *record.Record) bool { return stored == selected && !isHeadStored })
 		require.Equal(t, "v2", newFailedSnapshot(recovery).DescribeDeployment(h.records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeSucceeded)).RollbackTarget)
 	}

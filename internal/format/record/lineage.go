@@ -121,23 +121,6 @@ func NewLineage(parents ...*Record) Lineage {
 	return lineage
 }
 
-// SharesAncestorAt reports whether r and other both name the same record at position, which may be one of them.
-func (r *Record) SharesAncestorAt(other *Record, position Position) bool {
-	prefixes := r.listPrefixesAt(position)
-	return len(prefixes) == 1 && slices.Contains(other.listPrefixesAt(position), prefixes[0])
-}
-
-// listPrefixesAt returns the digest prefixes of r and its named ancestors that have the epoch and sequence of position.
-func (r *Record) listPrefixesAt(position Position) (prefixes []uint32) {
-	for _, segment := range r.listSegments() {
-		count := uint64(len(segment.DigestPrefixes))
-		if distance := segment.Last.Sequence - position.Sequence; segment.Last.hasEpochOf(position) && segment.Last.Sequence >= position.Sequence && distance < count {
-			prefixes = append(prefixes, segment.DigestPrefixes[count-1-distance])
-		}
-	}
-	return prefixes
-}
-
 func takeSuffix(prefixes []uint32, maxCount int) []uint32 {
 	return prefixes[max(0, len(prefixes)-maxCount):]
 }
