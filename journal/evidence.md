@@ -31,13 +31,12 @@ The old design is in commit `c0ddc4a6`, and [rollout-controller.md](rollout-cont
 - **Dropping the entries at the success.** It made the state small, but a restored, cordoned server then ran the hook of its old release (`TestRestoreRunsNoHookOfAReplacedRelease`). They now stay unchanged, so the success is a small log entry anyway.
 - **An empty state beside a published release is a lost one.** A new fleet's first `publish` can commit before the controller's first pass, and nearly every simulated fleet then started halted. A tracker now decides by the first record that it sees.
 - **A retry on an absent server is a failure again.** Seed 70 of the simulation found the halt ending at that server's return, without a command. A retry now waits like any silence.
-- **An interrupted hook needs no stored flag.** A hook that kills its agent then repeats during a `pause`, and keeps the server from downloading the fix. The flag stays, but counts as no failure.
+- **An interrupted hook needs no stored flag.** A hook that kills its agent then repeats during a `pause`, and keeps the server from downloading the fix. With a flag alone, a recorded history did not converge: three agents died in that hook at every start. The third death in a row now fails the hook.
 
 ## Costs
 
 CHANGELOG.md lists what users lose. In addition:
 
-- A hook that kills only its agent repeats under `publish` until a fix or a command. It holds one slot of its rack meanwhile.
 - A reboot whose shutdown no leader has seen counts as a crash.
 - A release that makes ephemeral servers exit cleanly looks like a scale-in. It passes no step, but `publish` does not halt.
 - `publish` still has no bake, which would slow every rollout.

@@ -107,6 +107,10 @@ func (s *server) killProcess() {
 
 func (s *server) stopProcess() {
 	if !s.isDown {
+		if s.machine.Attempt != (agentstate.Attempt{}) {
+			s.machine.FinishAction(agentstate.Result{IsCancelled: true})
+			s.disk.state = s.machine.State
+		}
 		s.sendReport(session{hasDeparted: true})
 		s.isDown, s.isDisturbed = true, true
 	}

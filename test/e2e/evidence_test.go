@@ -150,3 +150,17 @@ func TestChannelsShareTheLimitOfTheRackAndTakeTurnsOnAServer(t *testing.T) {
 		require.Equal(t, strings.Replace(pair[0], "drain", "load", 1), pair[1], "hooks: %q", lines)
 	}
 }
+
+func TestFailedFirstDrainBlocksNoChannelThatWaitsForTheServer(t *testing.T) {
+	t.Parallel()
+	log, gate := newHookLog(t), newGateFile(t)
+	fleet := startRack(t, 1, "--channel", "default", "--channel", "aux", "--activation-hook", "true",
+		"--pre-activation-hook", `[ "$3" != aux ] || { `+log.buildCommand("aux")+"; "+gate.buildWait()+"; false; }")
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "a1", "--channel", "aux")
+	log.waitForLineCount(t, 1)
+	publish := fleet.StartCommand("publish", WriteRelease(t, 3, smallSize), "--name", "v2", "--wait")
+	fleet.waitForServer(fleet.Agents[0], "staged", "pre-activation hook is running")
+	gate.create(t)
+	publish.Wait().RequireSuccess(t)
+}

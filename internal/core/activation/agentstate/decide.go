@@ -72,7 +72,7 @@ func (v *View) selectAction() Action {
 	}
 	v.isActionRunning, v.wasDrained, v.IsDrained = true, v.IsDrained, v.IsDrained || action.Kind == ActionDrain
 	if action.Kind == ActionLoad && v.Current != (Release{}) {
-		v.HookState, v.IsHookInterrupted = fleetstatus.HookRunning, false
+		v.HookState = fleetstatus.HookRunning
 		v.health.reset(rollout.HealthUnknown)
 	}
 	return action
@@ -151,12 +151,12 @@ func (v *View) isPermitted(attempt Attempt) bool {
 // isReloadWithheld reports whether the hook of Current must not run again. It could return the service to a
 // withdrawn or replaced release, or kill the agent before that has downloaded the fix.
 func (v *View) isReloadWithheld() bool {
-	yieldsToFix := v.IsHookInterrupted && v.Assigned != nil
+	yieldsToFix := v.InterruptionCount > 0 && v.Assigned != nil
 	return v.mayHavePassed(v.Current.Position) || v.isLeavingWithdrawnRelease() || yieldsToFix || v.isInterruptedHookPaused()
 }
 
 func (v *View) isInterruptedHookPaused() bool {
-	return v.IsHookInterrupted && v.inputs.Fleet.Limits.IsPaused && !v.Current.IsRollback
+	return v.InterruptionCount > 0 && v.inputs.Fleet.Limits.IsPaused && !v.Current.IsRollback
 }
 
 func (v *View) isLeavingWithdrawnRelease() bool {

@@ -2,6 +2,7 @@ package agentstate
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"rackswarm/internal/core/activation/rollout"
@@ -53,8 +54,11 @@ type Machine struct {
 	health     health
 }
 
+// maxInterruptionCount ends the repetitions of a hook that kills its agent, for example by exhausting their memory.
+const maxInterruptionCount = 3
+
 // Start returns the Machine of a new process. linkedID identifies the target of the symlink, and is zero if there is none.
-// It does not matter how the last process has ended: an interrupted hook is pending again, and needs a grant.
+// An interrupted hook is pending again, and needs a grant.
 func Start(config Config, stored State, linkedID manifest.Digest) Machine {
 	m := Machine{State: stored, config: config, linkedID: linkedID, health: health{state: rollout.HealthUnknown, periodID: config.ProcessID}}
 	if m.Attempt.Action == ActionSwitch && m.Attempt.Release.GetID() == linkedID {
@@ -64,10 +68,13 @@ func Start(config Config, stored State, linkedID manifest.Digest) Machine {
 		m.LastGood = Release{ManifestDigest: cmp.Or(m.LastGood.GetID(), linkedID)} // The service may run it.
 	}
 	if m.Attempt = (Attempt{}); m.HookState == fleetstatus.HookRunning {
-		m.HookState, m.IsHookInterrupted = fleetstatus.HookPending, true
+		m.HookState, m.InterruptionCount = fleetstatus.HookPending, m.InterruptionCount+1
+	}
+	if m.InterruptionCount >= maxInterruptionCount {
+		m.failPendingHook(fmt.Sprintf("the agent has died during the hook %d times in a row", m.InterruptionCount))
 	}
 	if !config.HasHooks() && m.HookState != fleetstatus.HookNone {
-		m.HookState, m.Failure, m.IsDrained, m.IsHookInterrupted = fleetstatus.HookNone, Failure{}, false, false
+		m.HookState, m.Failure, m.IsDrained, m.InterruptionCount = fleetstatus.HookNone, Failure{}, false, 0
 		m.markSucceeded()
 	}
 	m.updateRetained(config.RetainedCount)
@@ -115,7 +122,7 @@ func (m *Machine) FinishAction(result Result) {
 		m.Attempt, m.IsDrained, m.HasFailedUndrain = Attempt{}, false, false
 	case m.Attempt.Action == ActionLoad:
 		m.Attempt, m.HookState, m.HookDuration = Attempt{}, fleetstatus.HookSucceeded, result.Duration
-		m.IsDrained, m.isLatestLoad = false, true
+		m.IsDrained, m.InterruptionCount, m.isLatestLoad = false, 0, true
 		m.HasFailedUndrain = m.HasFailedUndrain && !m.config.HasActivationHook && !m.config.HasPreActivationHook // A health check ends no drain.
 		m.health.reset(rollout.HealthHealthy)
 		m.markSucceeded()
@@ -138,7 +145,7 @@ func (m *Machine) finishSwitch() {
 	if attempt.Purpose == PurposeActivate && attempt.Release.Position.Compare(m.Failure.ReleasePosition) >= 0 {
 		m.Failure = Failure{}
 	}
-	m.PreviousName, m.Current, m.LinkedName, m.IsHookInterrupted = m.getPreviousName(attempt.Release), attempt.Release, "", false
+	m.PreviousName, m.Current, m.LinkedName, m.InterruptionCount = m.getPreviousName(attempt.Release), attempt.Release, "", 0
 	if m.config.HasHooks() && !attempt.SkipsHooks {
 		attempt.Action = ActionLoad
 		m.Attempt, m.HookState = attempt, fleetstatus.HookPending
@@ -164,11 +171,17 @@ func (m *Machine) failAttempt(cause string) {
 	// After a failed drain, the hook of Current or that of the revert still has to end it. Without a drain to end, a pending hook would start again under the same grant.
 	hasHookFailed := attempt.Release == m.Current && (attempt.Action != ActionDrain || m.canRevert() || !m.IsDrained)
 	if m.Attempt = (Attempt{}); hasHookFailed {
-		m.HookState, m.IsHookInterrupted = fleetstatus.HookFailed, false
+		m.HookState, m.InterruptionCount = fleetstatus.HookFailed, 0
 	}
 	if hasHookFailed || isLinkedUndrain {
 		m.IsDrained, m.HasFailedUndrain = false, m.HasFailedUndrain || m.IsDrained
 	}
+}
+
+// failPendingHook fails the interrupted hook of Current. Attempt must be zero.
+func (m *Machine) failPendingHook(cause string) {
+	m.Attempt = Attempt{Purpose: PurposeRepeat, Release: m.Current, Action: ActionLoad}
+	m.failAttempt(cause)
 }
 
 // canRevert reports whether a failure of Current leads to PurposeRevert.

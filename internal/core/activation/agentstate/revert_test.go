@@ -31,10 +31,21 @@ func TestFailedRevertIsReportedAndNotRepeated(t *testing.T) {
 	require.Equal(t, `activation hook failed for release "v2": exit status 1; reverted to release "v1" (hook failed); the revert failed: exit status 1`, s.getReport().Reason)
 }
 
+func TestHookThatKillsItsAgentRepeatedlyHasFailed(t *testing.T) {
+	s := newTestServer(Config{RevertsOnFailure: true})
+	s.publishRelease("v2")
+	for range maxInterruptionCount {
+		s.runActionsUntil("load v2")
+		s.restartProcess()
+	}
+	require.Equal(t, []string{"switch v1", "load v1"}, s.runActions())
+	require.Contains(t, s.getReport().Reason, "died during the hook 3 times")
+}
+
 func TestInterruptedHookRevertsOnlyAfterADeclaredFailure(t *testing.T) {
 	s := newTestServer(Config{RevertsOnFailure: true})
 	s.publishRelease("v2")
-	for range 3 {
+	for range maxInterruptionCount - 1 {
 		s.runActionsUntil("load v2")
 		s.restartProcess()
 	}

@@ -134,9 +134,9 @@ type State struct {
 	IsDrained bool `json:"is_drained,omitzero"`
 	// HasFailedUndrain is set from a failed hook or delegation that has cleared IsDrained, until a hook of any channel succeeds. It moves to a channel that adopts the drain.
 	HasFailedUndrain bool `json:"has_failed_undrain,omitzero"`
-	// IsHookInterrupted is set from the death of the agent during the hook of Current, until the next hook or switch.
-	// That is no failure. But the hook may have caused it, so its repetition yields to a pause and to a fix.
-	IsHookInterrupted bool `json:"has_hook_crashed,omitzero"`
+	// InterruptionCount is the number of processes that have died during the hook of Current, since its last result.
+	// The hook may have caused that, so its repetition yields to a pause and to a fix.
+	InterruptionCount int `json:"interruption_count,omitzero"`
 	// LinkedName is set without Current, once a record has named the release of the symlink.
 	LinkedName string `json:"linked_name,omitempty"`
 }

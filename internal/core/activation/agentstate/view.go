@@ -148,8 +148,7 @@ func (v *View) applyAssignment() {
 	declared := assignment.Failure
 	isDeclared := declared.Position == v.Current.Position && v.findRetryPosition().Compare(declared.RecordPosition) <= 0
 	if isInterrupted && isDeclared && !v.IsBelowFailure() {
-		v.Attempt = Attempt{Purpose: PurposeRepeat, Release: v.Current, Action: ActionLoad}
-		v.failAttempt(declared.Cause)
+		v.failPendingHook(declared.Cause)
 		v.Failure.RecordPosition = declared.RecordPosition
 	}
 }

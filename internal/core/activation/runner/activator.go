@@ -160,7 +160,7 @@ func (a *Activator) Run(ctx context.Context) {
 			a.hookRunID = ""
 			continue
 		}
-		if a.machine.Attempt == (agentstate.Attempt{}) {
+		if a.machine.Attempt == (agentstate.Attempt{}) || next.Kind == agentstate.ActionDelegateDrain { // The adopter may be waiting for the host.
 			a.releaseHost()
 		}
 		if !a.machine.NeedsHealthChecks() {
