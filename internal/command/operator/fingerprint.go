@@ -69,7 +69,7 @@ func (p *publisher) fetchBaseTerms(ctx context.Context, address string, fileInde
 	contentHashes := make([]chunking.ContentHash, len(fileIndexes))
 	connectionCount := min(len(fileIndexes), checksumConnectionCount)
 	err := parallel.RunJobs(ctx, checksumConnectionCount, connectionCount, func(_, first int) error {
-		client, err := upload.Dial(ctx, p.operator.dialer, address, 0)
+		client, err := upload.Dial(ctx, p.operator.dialer, address)
 		if err != nil {
 			return err
 		}

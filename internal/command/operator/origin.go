@@ -39,7 +39,7 @@ func isSourceError(err error) bool {
 func (o *Operator) dialOrigin(ctx context.Context, address string) (*upload.Client, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, originAttemptTimeout, fmt.Errorf("no response within %s", originAttemptTimeout))
 	defer cancel()
-	return upload.Dial(ctx, o.dialer, address, upload.DataConnectionCount)
+	return upload.Dial(ctx, o.dialer, address)
 }
 
 // originConnector connects a publication to an origin, again after each failure.

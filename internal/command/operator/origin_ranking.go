@@ -40,7 +40,7 @@ func (o *Operator) probeOrigins(ctx context.Context, origins []trackerclient.Ori
 	var probes sync.WaitGroup
 	for index, origin := range origins {
 		probes.Go(func() {
-			client, err := upload.Dial(ctx, o.dialer, origin.Address, 0)
+			client, err := upload.Dial(ctx, o.dialer, origin.Address)
 			if err != nil { // The upload reports the failure of an origin.
 				return
 			}

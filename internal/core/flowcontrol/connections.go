@@ -33,6 +33,9 @@ const (
 // ConnectionCounter decides over how many connections the sender of a link spreads its blocks: the window
 // divided by what one connection carries in a round trip. The zero value has one connection.
 type ConnectionCounter struct {
+	// MinCount is the least result of GetCount. It is set for a link that need not yield, such as an upload.
+	MinCount int
+
 	extraCount int
 	period     countPeriod
 
@@ -52,7 +55,7 @@ type countPeriod struct {
 }
 
 // GetCount returns the number of connections.
-func (c *ConnectionCounter) GetCount() int { return 1 + c.extraCount }
+func (c *ConnectionCounter) GetCount() int { return max(1+c.extraCount, c.MinCount) }
 
 // AddSample follows Window.AddSample of the same sample. A link without probes has a zero window and a nil site.
 func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site) {
@@ -71,7 +74,7 @@ func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site)
 		return
 	}
 	count, rate := c.GetCount(), float64(period.receivedBytes)/elapsed.Seconds()
-	nextCount := min(max(c.selectCount(sample, rate, site), 1+int(rate/maxConnectionRate)), MaxConnectionCount)
+	nextCount := min(max(c.selectCount(sample, rate, site), 1+int(rate/maxConnectionRate), c.MinCount), MaxConnectionCount)
 	c.extraCount, c.previousCount, c.previousRate = nextCount-1, 0, rate
 	*period = countPeriod{start: sample.Time, startStarvedTime: sample.Sender.StarvedTime}
 	if nextCount != count {
@@ -94,8 +97,10 @@ func (c *ConnectionCounter) selectCount(sample Sample, rate float64, site *Site)
 	neededCount := period.minPathBytes / float64(max(sample.Sender.ConnectionBytes, 1))
 	hasBacklog := 4*(sample.Sender.StarvedTime-period.startStarvedTime) < sample.Time.Sub(period.start)
 	isSaturated := hasBacklog && 2*period.emptyCount > period.sampleCount && neededCount > windowMargin*float64(count)
+	// The rate also fails to rise while windows fall from their slow start. With MinCount, a link waits until they are small.
+	mayRevert := c.MinCount == 0 || sample.Sender.ConnectionBytes < 2*minWindowSegmentCount*sample.SegmentBytes
 	switch {
-	case isSaturated && c.previousCount > 0 && rate < minRateGain*c.previousRate:
+	case isSaturated && mayRevert && c.previousCount > 0 && rate < minRateGain*c.previousRate:
 		c.heldUntil = sample.Time.Add(holdDuration)
 		return c.previousCount
 	case isSaturated && sample.Time.After(c.heldUntil):

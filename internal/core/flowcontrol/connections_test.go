@@ -57,3 +57,18 @@ func TestFastLocalLinkGetsAConnectionPerCore(t *testing.T) {
 	_, last := runCounter(nil, 0, func(count int) float64 { return min(float64(count)*1.2*maxConnectionRate, 3.5*maxConnectionRate) })
 	require.Equal(t, 4, last)
 }
+
+func TestLinkWithAMinimumCountGrowsWhileLargeWindowsFall(t *testing.T) {
+	const roundTrip, rate = 80 * time.Millisecond, 25e6
+	counter := ConnectionCounter{MinCount: 8}
+	for elapsed := time.Duration(0); elapsed < 1500*time.Millisecond; elapsed += UpdateInterval {
+		previousCount := counter.GetCount()
+		counter.AddSample(Sample{
+			Time: time.Unix(1, 0).Add(elapsed), ReceivedBytes: int(rate * UpdateInterval.Seconds()), SegmentBytes: modelSegmentBytes,
+			Delay:  Delay{RoundTrip: roundTrip, BaseRoundTrip: roundTrip},
+			Sender: SenderState{ConnectionBytes: int(rate * roundTrip.Seconds() / float64(previousCount))},
+		}, &Window{pathBytes: maxRoundTripCount * rate * roundTrip.Seconds()}, new(Site))
+		require.GreaterOrEqual(t, counter.GetCount(), previousCount)
+	}
+	require.Greater(t, counter.GetCount(), maxGrowth*counter.MinCount)
+}

@@ -44,8 +44,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// MinRate, in bytes per second, is the least that the peer must read from each connection beyond StallTimeout. Zero is no limit.
 	MinRate int
-	// MinSendCount is the least number of connections over which this end spreads its blocks.
-	MinSendCount int
+	// MinConnectionCount is the least number of connections that carry blocks. Both ends set the same.
+	MinConnectionCount int
 	// Limiter limits the payload bytes that this end sends. It may be nil.
 	Limiter *rate.Limiter
 }
@@ -116,7 +116,6 @@ func newLink(options Options) *Link {
 		options: options, epoch: time.Now(), sendCount: 1,
 		joins: make(chan *connection), countChanges: wakeup.NewSignal(), done: make(chan struct{}),
 		outbox:   outbox{wakeups: wakeup.NewSignal()},
-		sender:   sender{turn: make(chan struct{}, 1)},
 		receiver: receiver{assemblies: map[uint64]*assembly{}},
 	}
 }
@@ -135,8 +134,8 @@ func (l *Link) IsRemote() bool { return l.options.IsRemote }
 // Run serves the link until it fails or ctx ends, and returns the cause. It closes the connections at once, so
 // the peer may lose whatever it has not acknowledged in a message. It is called once.
 func (l *Link) Run(ctx context.Context, handlers Handlers) error {
-	l.handlers = handlers
-	_ = l.setSendCount(1) // It applies Options.MinSendCount, and starts the dials.
+	l.handlers, l.meter.counter.MinCount = handlers, l.options.MinConnectionCount
+	_ = l.setSendCount(1) // It applies Options.MinConnectionCount, and starts the dials.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var tasks sync.WaitGroup

@@ -24,7 +24,8 @@ const (
 // sender cuts payloads into blocks.
 type sender struct {
 	// turn is held while a block is cut or NextPayload runs, and guards current and offset.
-	turn    chan struct{}
+	// A channel would wake a goroutine for each block, which limits a link to about 15,000 a second.
+	turn    sync.Mutex
 	current *outgoing // nil once it is cut
 	offset  int
 
@@ -102,10 +103,9 @@ type block struct {
 // cutBlock returns the next block, of about blockBytes.
 func (l *Link) cutBlock(ctx context.Context, blockBytes int) (block, error) {
 	s := &l.sender
-	select {
-	case s.turn <- struct{}{}:
-		defer func() { <-s.turn }()
-	case <-ctx.Done():
+	s.turn.Lock() // Its holder waits only until ctx ends.
+	defer s.turn.Unlock()
+	if ctx.Err() != nil {
 		return block{}, context.Cause(ctx)
 	}
 	if s.current == nil {
@@ -137,7 +137,7 @@ func (l *Link) setSendCount(count uint64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previousCount := len(l.listSendingConnections())
-	l.sendCount = min(max(int(count), l.options.MinSendCount), flowcontrol.MaxConnectionCount)
+	l.sendCount = min(max(int(count), l.options.MinConnectionCount), flowcontrol.MaxConnectionCount)
 	sending := l.listSendingConnections()
 	for _, c := range sending[min(previousCount, len(sending)):] {
 		c.activations.Notify()

@@ -7,26 +7,16 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
-	"rackswarm/internal/support/parallel"
 	"rackswarm/internal/support/wakeup"
 )
 
-const (
-	// DataConnectionCount is the number of connections that a publication sends
-	// pieces on. Each adds a TCP window, and a core on either side.
-	DataConnectionCount = 4
-	// A source of largeSourceBytes or more gets twice as many, since one core of an origin receives only 0.5 to 1 GB/s.
-	largeSourceBytes = 1 << 30
-	// firstProbeSize fits TCP's initial window.
-	firstProbeSize = 8 << 10
-)
+// firstProbeSize fits TCP's initial window.
+const firstProbeSize = 8 << 10
 
 // Client is a session with one origin. It is safe for concurrent use, but sends only one
 // release. After any error, only Close is valid.
@@ -34,49 +24,27 @@ type Client struct {
 	dialer  *transport.Dialer
 	address string
 	control *connection
-	data    []*connection
 	// needsHashes is notified while the origin holds a piece back until it has more hashes.
 	needsHashes wakeup.Signal
 	keepalives  sync.WaitGroup
 }
 
-// Dial opens a control connection and dataConnectionCount connections for pieces.
-func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataConnectionCount int) (*Client, error) {
+// Dial returns once the origin is ready.
+func Dial(ctx context.Context, dialer *transport.Dialer, address string) (_ *Client, err error) {
 	client := &Client{dialer: dialer, address: address, needsHashes: wakeup.NewSignal()}
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		if client.control, err = dialConnection(ctx, dialer, address, client.needsHashes); err == nil {
-			// The origin answers once it is ready.
-			err = client.control.flushPieces(ctx)
-		}
-		return err
-	})
-	group.Go(func() error { return client.addDataConnections(ctx, dataConnectionCount) })
-	if err := group.Wait(); err != nil {
-		client.Close()
+	if client.control, err = dialConnection(ctx, dialer, address, client.needsHashes); err != nil {
+		return nil, err
+	}
+	if err := client.control.sendPing(ctx); err != nil { // It has closed the connection.
 		return nil, err
 	}
 	client.keepalives.Go(client.control.sendKeepalives)
 	return client, nil
 }
 
-func (c *Client) addDataConnections(ctx context.Context, count int) error {
-	added := make([]*connection, count)
-	err := parallel.RunJobs(ctx, count, count, func(_, index int) (err error) {
-		added[index], err = dialConnection(ctx, c.dialer, c.address, c.needsHashes)
-		return err
-	})
-	c.data = append(c.data, added...)
-	return err
-}
-
-// Close closes the connections, which ends the upload.
+// Close closes the control connection, which ends the upload.
 func (c *Client) Close() {
-	for _, connection := range append(c.data, c.control) {
-		if connection != nil {
-			connection.close()
-		}
-	}
+	c.control.close()
 	c.keepalives.Wait()
 }
 
@@ -86,7 +54,7 @@ func (c *Client) SendProbe(ctx context.Context, sizeBytes int64) (confirmedBytes
 	padding := make([]byte, min(sizeBytes, maxBatchSize))
 	for confirmedBytes < sizeBytes {
 		size := min(max(confirmedBytes, firstProbeSize), sizeBytes-confirmedBytes, maxBatchSize)
-		request := &uploadpb.Request{Kind: &uploadpb.Request_Flush{Flush: &uploadpb.Flush{Padding: padding[:size]}}}
+		request := &uploadpb.Request{Kind: &uploadpb.Request_Ping{Ping: &uploadpb.Ping{Padding: padding[:size]}}}
 		if _, err := c.control.callOrigin(ctx, request, nil); err != nil {
 			break
 		}

@@ -18,11 +18,7 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-// maxUnsentBytes keeps a slow connection from taking megabytes of early pieces
-// into its socket buffer while the other connections send later ones.
-const maxUnsentBytes = 256 << 10
-
-// connection is one connection of a Client. A goroutine reads it continuously, so
+// connection is the control connection of a Client. A goroutine reads it continuously, so
 // that a failure or silence also interrupts a blocked write.
 type connection struct {
 	conn      *transport.Conn
@@ -34,20 +30,11 @@ type connection struct {
 	reportedError atomic.Pointer[error]
 	isSendStalled atomic.Bool
 	needsHashes   wakeup.Signal
-	networkTime   time.Duration // at the last readNetworkTime
-
-	// The goroutine that has taken a data connection owns these.
-	isJoining  bool // the response to Join is outstanding
-	ciphertext []byte
 }
 
 func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, needsHashes wakeup.Signal) (*connection, error) {
 	conn, err := dialer.DialStream(ctx, address, protocolName)
 	if err != nil {
-		return nil, err
-	}
-	if err := conn.SetUnsentLimit(maxUnsentBytes); err != nil {
-		conn.Close()
 		return nil, err
 	}
 	c := &connection{conn: conn, responses: make(chan *uploadpb.Response, 1), closed: make(chan struct{}), needsHashes: needsHashes}
@@ -70,7 +57,7 @@ func dialConnection(ctx context.Context, dialer *transport.Dialer, address strin
 // It also does so if heartbeats arrive but sent bytes do not, as on a path that drops large packets.
 func (c *connection) interruptAfterSilence(ctx context.Context) {
 	for sending := (sendProgress{changeTime: time.Now()}); wakeup.Sleep(ctx, heartbeatInterval/4); {
-		info := c.readTCPInfo()
+		info := readTCPInfo(c.conn)
 		if sending.isStalled(&info, time.Now()) {
 			c.isSendStalled.Store(true)
 		}
@@ -99,7 +86,7 @@ func (c *connection) readResponse() error {
 	response := &uploadpb.Response{}
 	switch err := c.conn.ReadMessage(response, maxResponseSize); {
 	case c.isSendStalled.Load():
-		return fmt.Errorf("no sent byte was acknowledged for %s; the path may drop large packets", acknowledgmentTimeout)
+		return errSendStalled
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return fmt.Errorf("no heartbeat for %s", silenceTimeout)
 	case errors.Is(err, io.EOF):
@@ -130,34 +117,13 @@ func (c *connection) readResponse() error {
 	}
 }
 
-// startJoin attaches the connection to an upload, without waiting for a response.
-func (c *connection) startJoin(request *uploadpb.Join) error {
-	err := c.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: request}}, nil)
-	c.isJoining = request.GetDetachesPieces()
-	return err
-}
-
-// waitForJoin precedes each write, since the origin's TLS reads ahead until it has answered startJoin.
-func (c *connection) waitForJoin() error {
-	if !c.isJoining {
-		return nil
-	}
-	select {
-	case <-c.responses:
-		c.isJoining = false
-		return nil
-	case <-c.closed:
-		return c.err
-	}
-}
-
 // sendRequest writes request and the payload that follows it.
 func (c *connection) sendRequest(request *uploadpb.Request, payload []byte) error {
 	header, err := transport.AppendMessage(nil, request)
 	if err != nil {
 		return err
 	}
-	if c.waitForJoin() != nil || c.conn.WriteBuffers(header, payload) != nil {
+	if c.conn.WriteBuffers(header, payload) != nil {
 		<-c.closed // the reader fails too, and knows the cause
 		return c.err
 	}
@@ -179,9 +145,9 @@ func (c *connection) callOrigin(ctx context.Context, request *uploadpb.Request, 
 	return nil, c.explainFailure(ctx)
 }
 
-// flushPieces returns once the origin has handled every earlier request.
-func (c *connection) flushPieces(ctx context.Context) error {
-	_, err := c.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Flush{Flush: &uploadpb.Flush{}}}, nil)
+// sendPing returns once the origin has handled every earlier request.
+func (c *connection) sendPing(ctx context.Context) error {
+	_, err := c.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Ping{Ping: &uploadpb.Ping{}}}, nil)
 	return err
 }
 
@@ -190,7 +156,7 @@ func (c *connection) sendKeepalives() {
 	for {
 		select {
 		case <-time.After(keepaliveInterval):
-			_ = c.flushPieces(context.Background()) // A failure closes the connection.
+			_ = c.sendPing(context.Background()) // A failure closes the connection.
 		case <-c.closed:
 			return
 		}

@@ -27,11 +27,11 @@ func TestSendingStallsOnlyWithUnacknowledgedBytesInAnOpenWindow(t *testing.T) {
 	}
 }
 
-func TestPieceThatIsCutShortIsNoRefusal(t *testing.T) {
+func TestRequestThatIsCutShortIsNoRefusal(t *testing.T) {
 	client := startOrigin(t, &memoryBackend{}, t.TempDir()).dialClient(t)
 	_, err := client.openUpload(t.Context(), startSimpleTransfer(t, listSeeds(2)))
 	require.NoError(t, err)
-	require.NoError(t, client.control.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{}}}, []byte("start")))
+	require.NoError(t, client.control.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{DraftSize: 100}}}, []byte("start")))
 	require.NoError(t, client.control.conn.GetSocket().(interface{ CloseWrite() error }).CloseWrite())
 	<-client.control.closed
 	var refusal *RefusedError

@@ -56,7 +56,7 @@ func (e *deltaEncoder) encodePiece(ctx context.Context, client *Client, base *De
 		request := &uploadpb.SetDeltaBase{ManifestDigest: base.digest[:], MapSize: uint32(len(base.encodedMap))}
 		// A failure closes the connection, which ends the attempt.
 		response, _ := client.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_SetDeltaBase{SetDeltaBase: request}}, base.encodedMap)
-		e.isAccepted = response.GetHasDeltaBase() && response.GetDeltaRevision() >= deltacoder.EncodingRevision
+		e.isAccepted = response.GetHasDeltaBase()
 	})
 	if !e.isAccepted {
 		return nil, false
@@ -69,11 +69,12 @@ func (e *deltaEncoder) encodePiece(ctx context.Context, client *Client, base *De
 }
 
 func (s *session) setDeltaBase(request *uploadpb.SetDeltaBase) error {
+	shared := s.upload.Load()
 	digest, err := decodeDigest(request.GetManifestDigest())
 	switch {
 	case err != nil:
 		return err
-	case s.upload == nil:
+	case shared == nil:
 		return errNoUpload
 	case request.GetMapSize() > record.MaxDeltaMapSize:
 		return fmt.Errorf("delta map of %d bytes exceeds the limit of %d", request.GetMapSize(), record.MaxDeltaMapSize)
@@ -86,12 +87,12 @@ func (s *session) setDeltaBase(request *uploadpb.SetDeltaBase) error {
 	if err != nil || !stored.IsComplete() {
 		return s.sendResponse(&uploadpb.Response{})
 	}
-	base, err := NewDeltaBase(digest, stored, encodedMap, s.upload.draft.Layout)
+	base, err := NewDeltaBase(digest, stored, encodedMap, shared.draft.Layout)
 	if err != nil {
 		return err
 	}
-	s.upload.deltaBase.Store(base)
-	return s.sendResponse(&uploadpb.Response{HasDeltaBase: true, DeltaRevision: deltacoder.EncodingRevision})
+	shared.deltaBase.Store(base)
+	return s.sendResponse(&uploadpb.Response{HasDeltaBase: true})
 }
 
 // decodePiece fills piece from its delta. The base is not verified, since the piece is.

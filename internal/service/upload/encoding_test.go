@@ -5,31 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/format/codec"
+	"rackswarm/internal/core/effort"
 )
 
 func TestOnlyALinkSlowerThanTheOriginsCodecEnablesCompression(t *testing.T) {
-	sendRaw := func(_, piece []byte) ([]byte, bool) { return piece, true }
-	for _, test := range []struct {
-		maxBytesPerSecond float64
-		isEarlierOrigin   bool
-		encodeExpected    func(dst, piece []byte) ([]byte, bool)
-	}{
-		{0, false, sendRaw},
-		{3e9, false, sendRaw},
-		{1e9, false, codec.EncodeFast},
-		{1e9, true, sendRaw},
-		{1e6, true, codec.Encode},
-	} {
+	for maxBytesPerSecond, expected := range map[float64]effort.Level{0: effort.Raw, 3e9: effort.Raw, 1e9: effort.Fast} {
 		client, sender, piece := openSender(t)
-		if sender.link.maxBytesPerSecond = test.maxBytesPerSecond; test.isEarlierOrigin {
-			sender.transfer.originRevision = 0
-		}
-		expected, isSmaller := test.encodeExpected(nil, piece)
-		require.True(t, isSmaller)
-		actual, level := sender.encodePiece(t.Context(), 0, piece, new([]byte))
-		require.Equal(t, expected, actual)
-		require.NoError(t, sender.sendPiece(t.Context(), 0, actual, level))
+		sender.meter.maxBytesPerSecond = maxBytesPerSecond
+		buffer := new([]byte)
+		data, level := sender.encodePiece(t.Context(), 0, piece, buffer)
+		require.Equal(t, expected, level)
+		require.Equal(t, level == effort.Fast, len(data) < len(piece))
+		payload, err := encryptPiece(0, data, level, buffer)
+		require.NoError(t, err)
+		require.NoError(t, sendAndConfirm(t, sender, payload))
 		require.NoError(t, client.FinishUpload(t.Context()))
 	}
 }

@@ -142,7 +142,7 @@ func startOrigin(tb testing.TB, backend *memoryBackend, stateDirectory string) *
 
 func (o *testOrigin) dialClient(tb testing.TB) *Client {
 	tb.Helper()
-	client, err := Dial(tb.Context(), transport.NewDialer(o.fleet.Operator, transport.Options{}), o.address, DataConnectionCount)
+	client, err := Dial(tb.Context(), transport.NewDialer(o.fleet.Operator, transport.Options{}), o.address)
 	require.NoError(tb, err)
 	tb.Cleanup(client.Close)
 	return client

@@ -1,18 +1,24 @@
 package upload
 
 import (
+	"fmt"
 	"time"
 
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
-// protocolName is the ALPN name of the protocol, with its version.
-const protocolName = "rackswarm-upload/3"
+// The ALPN names of the control connection, and of the connections of a piecelink.Link.
+const (
+	protocolName      = "rackswarm-upload/4"
+	pieceProtocolName = "rackswarm-upload-pieces/1"
+)
 
 const (
-	// maxConnectionCount bounds the connections that an origin serves at once.
+	// maxConnectionCount bounds the control connections that an origin serves at once.
 	maxConnectionCount = 1024
+	// maxUnconfirmedBytes bounds the payloads that a client has sent and the origin has not written. It fills 10 Gbit/s at 200 ms.
+	maxUnconfirmedBytes = 256 << 20
 	// maxBatchSize bounds the segments of one AddHashes, and the data of one ReadFile.
 	maxBatchSize = 1 << 20
 	// maxRequestSize admits a batch or a record.
@@ -35,6 +41,17 @@ const (
 	keepaliveInterval = 5 * time.Second
 	clientTimeout     = 30 * time.Second
 )
+
+var errSendStalled = fmt.Errorf("no sent byte was acknowledged for %s; the path may drop large packets", acknowledgmentTimeout)
+
+// computeMinConnectionCount returns the least connections of an upload's link. One core of an origin receives only 0.5 to 1 GB/s.
+func computeMinConnectionCount(draft *manifest.Draft) int {
+	const minCount, largeSizeBytes = 4, 1 << 30
+	if draft.Layout.GetSizeBytes() >= largeSizeBytes {
+		return 2 * minCount
+	}
+	return minCount
+}
 
 // RefusedError is a failure that an origin reported and a retry there does not change.
 type RefusedError struct {

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
@@ -8,67 +9,78 @@ import (
 
 	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/codec"
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/service/piecelink"
 	"rackswarm/internal/service/transport"
-	"rackswarm/internal/service/upload/uploadpb"
 )
 
+// buildPayload leaves piece unchanged.
+func buildPayload(t *testing.T, piece []byte, level effort.Level) piecelink.Payload {
+	t.Helper()
+	if level != effort.Raw {
+		piece, _ = codec.Encode(make([]byte, len(piece)), piece)
+	}
+	payload, err := encryptPiece(0, piece, level, new([]byte))
+	require.NoError(t, err)
+	return payload
+}
+
 func TestOriginAcceptsEachFormOfAPiece(t *testing.T) {
-	for _, isDetached := range []bool{false, true} {
-		for _, isEncoded := range []bool{false, true} {
-			for _, maxBitsPerSecond := range []int64{0, 1e9} {
-				client, sender, data := joinUpload(t, isDetached)
-				if sender.limiter = newLimiter(maxBitsPerSecond); isEncoded {
-					data, _ = codec.Encode(make([]byte, len(data)), data)
-				}
-				require.NoError(t, sender.sendPiece(t.Context(), 0, data, effort.Smallest))
-				require.NoError(t, client.data[0].flushPieces(t.Context()))
-				require.NoError(t, client.FinishUpload(t.Context()))
-			}
-		}
+	for _, level := range []effort.Level{effort.Raw, effort.Smallest} {
+		client, sender, piece := openSender(t)
+		require.NoError(t, sendAndConfirm(t, sender, buildPayload(t, piece, level)))
+		require.NoError(t, client.FinishUpload(t.Context()))
 	}
 }
 
-func TestInvalidDetachedPayloadIsReported(t *testing.T) {
+func TestInvalidPayloadIsReported(t *testing.T) {
+	changeCiphertext := func(payload *piecelink.Payload) { payload.Ciphertext[0]++ }
 	for _, test := range []struct {
-		expected             string
-		keySize, encodedSize int
-		isRefused            bool
+		expected  string
+		level     effort.Level
+		change    func(*piecelink.Payload)
+		isRefused bool
 	}{
-		{"hash mismatch", transport.PayloadKeySize, 0, false},
-		{"authentication failed", transport.PayloadKeySize, testPieceSize / 2, false},
-		{"payload key has 3 bytes", 3, 0, true},
+		{"hash mismatch", effort.Raw, changeCiphertext, false},
+		{"authentication failed", effort.Smallest, changeCiphertext, false},
+		{"payload key has 0 bytes", effort.Raw, func(payload *piecelink.Payload) { payload.Header = nil }, true},
+		{"encoded payload has 3 bytes", effort.Smallest, func(payload *piecelink.Payload) { payload.Ciphertext = payload.Ciphertext[:3] }, true},
+		{"send pieces", effort.Raw, func(payload *piecelink.Payload) { payload.ID = 1 }, false},
 	} {
-		client, _, data := joinUpload(t, true)
-		connection, key := client.data[0], transport.NewPayloadKey()
-		require.NoError(t, connection.waitForJoin())
-		if test.encodedSize > 0 {
-			data = key.AppendCiphertext(nil, data[:test.encodedSize])
-		} else {
-			key.XORKeyStream(data, data)
-		}
-		data[0]++
-		header := &uploadpb.Piece{PayloadKey: key[:test.keySize], EncodedSize: uint32(test.encodedSize)}
-		message, err := transport.AppendMessage(nil, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}})
-		require.NoError(t, err)
-		// More ciphertext follows the invalid payload, until the client has read the report and closed the connection.
-		for err == nil {
-			err = connection.conn.WriteDetached(message, data)
-		}
-		err = connection.explainFailure(t.Context())
+		_, sender, piece := openSender(t)
+		payload := buildPayload(t, piece, test.level)
+		test.change(&payload)
+		err := sendAndConfirm(t, sender, payload)
 		require.ErrorContains(t, err, test.expected)
-		require.Equal(t, test.isRefused, errors.As(err, new(*RefusedError)))
-		require.ErrorContains(t, client.FinishUpload(t.Context()), "pieces are missing")
+		require.Equal(t, test.isRefused, errors.As(err, new(*RefusedError)), test.expected)
 	}
+}
+
+func TestOnlyTheCertificateThatOpenedAnUploadSendsItsPieces(t *testing.T) {
+	origin := startOrigin(t, &memoryBackend{}, t.TempDir())
+	client, sender, piece := openSenderAt(t, origin)
+	client.dialer = transport.NewDialer(origin.fleet.Issue(t, credentials.Identity{Role: credentials.RoleOperator, Name: "other", Generation: 1}), transport.Options{})
+	require.ErrorContains(t, sendAndConfirm(t, sender, buildPayload(t, piece, effort.Raw)), "send pieces")
+	require.ErrorContains(t, client.FinishUpload(t.Context()), "pieces are missing")
 }
 
 func TestEachRawPieceHasItsOwnKeyStream(t *testing.T) {
-	client, sender, piece := joinUpload(t, true)
-	// The second half of piece is zero, so that of each ciphertext is its key stream.
-	keyStreams := [][]byte{make([]byte, testPieceSize/2)}
-	for _, connection := range client.data {
-		require.NoError(t, sender.sendPiece(t.Context(), 0, piece, effort.Raw))
-		keyStream := connection.ciphertext[testPieceSize/2:]
+	// The ciphertext of zeros is the key stream.
+	keyStreams := [][]byte{make([]byte, testPieceSize)}
+	for range 4 {
+		keyStream := buildPayload(t, bytes.Clone(keyStreams[0]), effort.Raw).Ciphertext
 		require.NotContains(t, keyStreams, keyStream)
 		keyStreams = append(keyStreams, keyStream)
 	}
+}
+
+func FuzzDecryptPayload(f *testing.F) {
+	payload, err := encryptPiece(0, []byte("encoded piece"), effort.Fast, new([]byte))
+	require.NoError(f, err)
+	f.Add(payload.Header, payload.Ciphertext)
+	f.Fuzz(func(t *testing.T, header, ciphertext []byte) {
+		if decrypted, err := decryptPayload(header, bytes.Clone(ciphertext)); err == nil && decrypted.Encoded != nil {
+			require.Len(t, decrypted.Encoded, len(ciphertext)-transport.PayloadOverhead)
+		}
+	})
 }

@@ -2,27 +2,33 @@ package upload
 
 import (
 	"context"
-	"slices"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/effort"
+	"rackswarm/internal/service/piecelink"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
-	"rackswarm/internal/support/wakeup"
 )
 
 const (
-	// Up to maxWorkerCount pieces, of maxWorkerBytes together, are encoded or wait for a connection.
+	// Up to maxWorkerCount pieces, of maxWorkerBytes together, are encoded or wait for the link.
 	// That many cover the latency of a delta base in an object store.
 	maxWorkerCount = 32
 	maxWorkerBytes = 64 << 20
+	// maxQueuedBytes of finished payloads let the link take small pieces without waking a worker for each.
+	maxQueuedBytes = 4 << 20
 
-	// A capped upload is written in chunks of cappedChunkSize bytes, and may
-	// make up for cappedBurstDuration of delay.
-	cappedChunkSize     = 16 << 10
+	// A capped upload may make up for cappedBurstDuration of delay, and at least for minCappedBurstBytes.
+	minCappedBurstBytes = 16 << 10
 	cappedBurstDuration = 10 * time.Millisecond
 )
 
@@ -32,75 +38,108 @@ func newLimiter(maxBitsPerSecond int64) *rate.Limiter {
 	if bytesPerSecond == 0 {
 		return nil
 	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(cappedChunkSize, int(bytesPerSecond*cappedBurstDuration.Seconds())))
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(minCappedBurstBytes, int(bytesPerSecond*cappedBurstDuration.Seconds())))
 }
 
-// pieceSender encodes the pieces of one attempt, and writes each to an idle data connection
-// without waiting for a response. It is safe for concurrent use.
+// pieceSender encodes the pieces of one attempt, and passes them to a link. It is safe for concurrent use.
 type pieceSender struct {
 	client   *Client
 	transfer *Transfer
-	limiter  *rate.Limiter // nil without a cap
-	idle     chan *connection
-	deltas   deltaEncoder
-	link     linkMeter
-	// detachesPieces is false for an origin that reads pieces only inside TLS.
-	detachesPieces bool
+	link     *piecelink.Link
+	payloads chan piecelink.Payload
+	// window has room for maxUnconfirmedBytes, of which unconfirmedBytes are in use.
+	window           *semaphore.Weighted
+	unconfirmedBytes atomic.Int64
+	deltas           deltaEncoder
+	meter            linkMeter
 }
 
-// newSender attaches the data connections to an upload.
-func (c *Client) newSender(ctx context.Context, transfer *Transfer, join *uploadpb.Join) (*pieceSender, error) {
-	sender := &pieceSender{client: c, transfer: transfer, limiter: newLimiter(transfer.MaxBitsPerSecond), idle: make(chan *connection, len(c.data))}
-	sender.link.maxBytesPerSecond, sender.link.connectionCount = float64(transfer.MaxBitsPerSecond)/8, len(c.data)
-	sender.detachesPieces = join.GetDetachesPieces()
-	for _, connection := range c.data {
-		if connection.startJoin(join) != nil {
-			return nil, connection.explainFailure(ctx)
+func (c *Client) newSender(transfer *Transfer, uploadID uint64) *pieceSender {
+	s := &pieceSender{client: c, transfer: transfer, payloads: make(chan piecelink.Payload, maxQueuedBytes/transfer.pieceSize), window: semaphore.NewWeighted(maxUnconfirmedBytes)}
+	s.meter.maxBytesPerSecond = float64(transfer.MaxBitsPerSecond) / 8
+	options := piecelink.Options{IsRemote: true, MinConnectionCount: computeMinConnectionCount(transfer.Draft), Limiter: newLimiter(transfer.MaxBitsPerSecond)}
+	dial := func(ctx context.Context) (*transport.Conn, error) {
+		conn, err := c.dialer.DialStream(ctx, c.address, pieceProtocolName)
+		if err == nil {
+			s.meter.addConnection(conn)
 		}
-		sender.idle <- connection
+		return conn, err
 	}
-	return sender, nil
+	s.link = piecelink.NewDialed(options, dial, binary.AppendUvarint(nil, uploadID))
+	return s
+}
+
+// runWithLink calls send while the link and the control connection work.
+func (s *pieceSender) runWithLink(parent context.Context, send func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel(nil)
+	tasks.Go(func() {
+		cancel(fmt.Errorf("send pieces: %w", s.link.Run(ctx, piecelink.Handlers{NextPayload: s.takePayload, HandleMessage: s.handleConfirmation})))
+	})
+	tasks.Go(func() { cancel(s.meter.waitForStall(ctx)) })
+	tasks.Go(func() {
+		select {
+		case <-s.client.control.closed:
+			cancel(s.client.control.err)
+		case <-ctx.Done():
+		}
+	})
+	return send(ctx)
+}
+
+func (s *pieceSender) takePayload(ctx context.Context) (piecelink.Payload, error) {
+	s.meter.recordRoom()
+	select {
+	case payload := <-s.payloads:
+		s.meter.recordPayload(len(payload.Ciphertext))
+		return payload, nil
+	case <-ctx.Done():
+		return piecelink.Payload{}, context.Cause(ctx)
+	}
+}
+
+// handleConfirmation takes the total size of further payloads that the origin has written.
+func (s *pieceSender) handleConfirmation(message []byte) error {
+	sizeBytes, _ := binary.Uvarint(message)
+	if sizeBytes == 0 || sizeBytes > maxUnconfirmedBytes || s.unconfirmedBytes.Add(-int64(sizeBytes)) < 0 {
+		return fmt.Errorf("the origin confirms %d bytes, which were not sent", sizeBytes)
+	}
+	s.window.Release(int64(sizeBytes))
+	return nil
+}
+
+// waitForConfirmations returns once the origin has written every piece. None is being sent.
+func (s *pieceSender) waitForConfirmations(ctx context.Context) error {
+	if s.window.Acquire(ctx, maxUnconfirmedBytes) != nil {
+		return context.Cause(ctx)
+	}
+	s.window.Release(maxUnconfirmedBytes)
+	return nil
 }
 
 // sendPass sends the pieces that fillQueue queues, and returns once the origin has written them.
 func (s *pieceSender) sendPass(ctx context.Context, source *readerPass, fillQueue func(context.Context) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		if err := fillQueue(ctx); err != nil {
+		if err := fillQueue(groupCtx); err != nil {
 			return err
 		}
 		close(source.queue)
 		return nil
 	})
-	sent := make(chan struct{})
-	group.Go(func() error {
-		workers, ctx := errgroup.WithContext(ctx)
-		for range min(maxWorkerBytes/s.transfer.pieceSize, maxWorkerCount) {
-			workers.Go(func() error { return s.sendQueue(ctx, source) })
-		}
-		if err := workers.Wait(); err != nil {
-			return err
-		}
-		close(sent)
-		return nil
-	})
-	for _, connection := range append(slices.Clone(s.client.data), s.client.control) {
-		group.Go(func() error {
-			select {
-			case <-sent:
-				return connection.flushPieces(ctx)
-			case <-connection.closed:
-			case <-ctx.Done():
-			}
-			return connection.explainFailure(ctx)
-		})
+	for range min(maxWorkerBytes/s.transfer.pieceSize, maxWorkerCount) {
+		group.Go(func() error { return s.sendQueue(groupCtx, source) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return s.waitForConfirmations(ctx)
 }
 
 // sendQueue returns once the queue of source is closed and empty.
 func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
-	var encodedBuffer []byte
 	for {
 		var next queuedPiece
 		var isOpen bool
@@ -115,9 +154,13 @@ func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
 		if piece == nil {
 			continue
 		}
-		data, level := s.encodePiece(ctx, next.index, piece, &encodedBuffer)
-		err := s.sendPiece(ctx, next.index, data, level)
+		buffer := takeBuffer(0)
+		data, level := s.encodePiece(ctx, next.index, piece, buffer)
+		payload, err := encryptPiece(next.index, data, level, buffer)
 		if release(); err != nil {
+			return err
+		}
+		if err := s.sendPayload(ctx, payload); err != nil {
 			return err
 		}
 		source.Progress.SentBytes.Add(int64(len(piece)))
@@ -125,59 +168,30 @@ func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
 	}
 }
 
-// sendPiece sends data, which is the piece at index or a smaller encoding of it at level.
-func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte, level effort.Level) error {
-	header := &uploadpb.Piece{Index: uint32(index), IsFast: level == effort.Fast}
-	if len(data) < s.transfer.Draft.Layout.Pieces[index].Size {
-		header.EncodedSize = uint32(len(data))
+// encryptPiece returns the payload, in buffer, for the piece at index. Its Release puts buffer into buffers.
+// data is that piece at effort.Raw, and else its encoding, which may be in buffer.
+func encryptPiece(index int, data []byte, level effort.Level, buffer *[]byte) (payload piecelink.Payload, err error) {
+	key := transport.NewPayloadKey()
+	if level == effort.Raw { // The hash authenticates a raw piece.
+		*buffer = resizeBuffer(*buffer, len(data))
+		key.XORKeyStream(*buffer, data)
+	} else {
+		*buffer = key.AppendCiphertext(data[:0], data)
 	}
-	connection := <-s.idle
-	defer func() { s.idle <- connection }()
-	if connection.waitForJoin() != nil {
-		return connection.explainFailure(ctx)
-	}
-	if s.detachesPieces {
-		// The buffer of the connection is still in the CPU's cache when the kernel copies it.
-		key := transport.NewPayloadKey()
-		if header.GetEncodedSize() > 0 {
-			connection.ciphertext = key.AppendCiphertext(connection.ciphertext[:0], data)
-		} else {
-			connection.ciphertext = resizeBuffer(connection.ciphertext, len(data))
-			key.XORKeyStream(connection.ciphertext, data)
-		}
-		header.PayloadKey, data = key[:], connection.ciphertext
-	}
-	startTime := time.Now()
-	if s.writePiece(ctx, connection, header, data) != nil {
-		return connection.explainFailure(ctx)
-	}
-	s.link.addWrite(len(data), time.Since(startTime), connection.readNetworkTime())
-	return nil
+	header, err := proto.Marshal(&uploadpb.Piece{PayloadKey: key[:], IsEncoded: level != effort.Raw, IsFast: level == effort.Fast})
+	return piecelink.Payload{ID: uint64(index), Header: header, Ciphertext: *buffer, Release: func(bool) { buffers.Put(buffer) }}, err
 }
 
-func (s *pieceSender) writePiece(ctx context.Context, connection *connection, header *uploadpb.Piece, data []byte) error {
-	message, err := transport.AppendMessage(nil, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}})
-	if err != nil {
-		return err
+// sendPayload queues payload for the link. A payload that is still queued when the link ends gets no Release.
+func (s *pieceSender) sendPayload(ctx context.Context, payload piecelink.Payload) error {
+	if s.window.Acquire(ctx, int64(len(payload.Ciphertext))) != nil {
+		return context.Cause(ctx)
 	}
-	chunkSize := len(data)
-	if s.limiter != nil {
-		chunkSize = cappedChunkSize
+	s.unconfirmedBytes.Add(int64(len(payload.Ciphertext)))
+	select {
+	case s.payloads <- payload:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
-	for chunk := range slices.Chunk(data, chunkSize) {
-		// Limiter.WaitN would fail before the deadline of ctx, with an error of its own.
-		if s.limiter != nil && !wakeup.Sleep(ctx, s.limiter.ReserveN(time.Now(), len(chunk)).Delay()) {
-			return ctx.Err()
-		}
-		if s.detachesPieces {
-			err = connection.conn.WriteDetached(message, chunk)
-		} else {
-			err = connection.conn.WriteBuffers(message, chunk)
-		}
-		if message = nil; err != nil {
-			<-connection.closed // the reader fails too, and knows the cause
-			return connection.err
-		}
-	}
-	return nil
 }

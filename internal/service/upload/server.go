@@ -1,7 +1,7 @@
 package upload
 
 import (
-	"fmt"
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/record/recordpb"
+	"rackswarm/internal/service/piecelink"
 	"rackswarm/internal/service/transport"
 )
 
@@ -28,12 +29,14 @@ type Server struct {
 	namedReleases   map[string]*recordpb.Release
 	connectionSlots *semaphore.Weighted
 
+	acceptor piecelink.Acceptor
+
 	uploadsMutex sync.Mutex
 	uploads      map[uint64]*sharedUpload
 	lastUploadID uint64
 }
 
-// sharedUpload is an Upload that several connections write to.
+// sharedUpload is an Upload that its control connection shares with its link.
 type sharedUpload struct {
 	Upload
 
@@ -41,7 +44,13 @@ type sharedUpload struct {
 	draft           *manifest.Draft
 	connectionCount int // guarded by Server.uploadsMutex
 	deltaBase       atomic.Pointer[DeltaBase]
-	ended           <-chan struct{}
+	// control ends with the control connection, whose certificate has serial.
+	control context.Context
+	serial  string
+	// reportFailure sends an error on the control connection, which the client then closes.
+	reportFailure func(error)
+	// earlyWriteTimes has the start of each running WritePiece that began before the last hash, by piece index.
+	earlyWriteTimes sync.Map
 }
 
 // NewServer returns a Server that handles no connection until Register.
@@ -61,10 +70,11 @@ func NewServer(config ServerConfig) *Server {
 // Register adds the protocol to listener.
 func (s *Server) Register(listener *transport.Server) {
 	listener.HandleStream(protocolName, s.serveConnection)
-	listener.AllowPublishers(protocolName)
+	listener.HandleStream(pieceProtocolName, s.servePieces)
+	listener.AllowPublishers(protocolName, pieceProtocolName)
 }
 
-func (s *Server) openUpload(request OpenRequest) (_ *sharedUpload, err error) {
+func (s *Server) openUpload(ctx context.Context, owner *session, request OpenRequest) (_ *sharedUpload, err error) {
 	if request.Draft, err = manifest.ParseDraft(request.EncodedDraft); err != nil {
 		return nil, err
 	}
@@ -72,7 +82,7 @@ func (s *Server) openUpload(request OpenRequest) (_ *sharedUpload, err error) {
 	if err != nil {
 		return nil, err
 	}
-	shared := &sharedUpload{Upload: opened, draft: request.Draft, ended: request.Ended, connectionCount: 1}
+	shared := &sharedUpload{Upload: opened, draft: request.Draft, control: ctx, serial: owner.conn.GetPeer().Serial, reportFailure: owner.reportFailure, connectionCount: 1}
 	s.uploadsMutex.Lock()
 	defer s.uploadsMutex.Unlock()
 	s.lastUploadID++
@@ -81,15 +91,16 @@ func (s *Server) openUpload(request OpenRequest) (_ *sharedUpload, err error) {
 	return shared, nil
 }
 
-func (s *Server) joinUpload(id uint64) (*sharedUpload, error) {
+// joinUpload returns nil unless the holder of the certificate with serial has that upload open.
+func (s *Server) joinUpload(id uint64, serial string) *sharedUpload {
 	s.uploadsMutex.Lock()
 	defer s.uploadsMutex.Unlock()
-	shared, isOpen := s.uploads[id]
-	if !isOpen {
-		return nil, transientError{fmt.Errorf("upload %d is not open", id)}
+	shared := s.uploads[id]
+	if shared == nil || shared.serial != serial {
+		return nil
 	}
 	shared.connectionCount++
-	return shared, nil
+	return shared
 }
 
 // leaveUpload closes shared when its last connection leaves.

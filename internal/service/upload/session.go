@@ -1,20 +1,17 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
@@ -22,24 +19,18 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-var errNoUpload = errors.New("the connection has not opened or joined an upload")
+var errNoUpload = errors.New("the connection has not opened an upload")
 
-// session is one connection at the origin. One goroutine handles its requests in
+// session is one control connection at the origin. One goroutine handles its requests in
 // order, and another sends heartbeats.
 type session struct {
 	server *Server
 	conn   *transport.Conn
+	upload atomic.Pointer[sharedUpload]
 
-	upload        *sharedUpload
-	pieceBuffer   []byte
-	encodedBuffer []byte
-	// detachedReader is nil unless pieces arrive as detached payloads.
-	detachedReader io.Reader
-
-	sendMutex sync.Mutex
-	watchers  sync.WaitGroup
-	// earlyWriteTime is the start of the running WritePiece, if that began before the last hash.
-	earlyWriteTime atomic.Pointer[time.Time]
+	sendMutex   sync.Mutex
+	watchers    sync.WaitGroup
+	failureOnce sync.Once
 }
 
 func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn) {
@@ -62,14 +53,12 @@ func (s *session) serveRequests(ctx context.Context) {
 		s.sendHeartbeats(ctx)
 	})
 	err := s.handleRequests(ctx)
-	// The report precedes the end of the upload, which would fail the client's other connections without a cause.
+	// The report precedes the end of the upload, which would fail the link without a cause.
 	if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
 		s.sendFailure(err)
 	}
 	cancel()
-	if s.upload != nil {
-		s.server.leaveUpload(s.upload)
-	}
+	s.replaceUpload(nil)
 	s.conn.Close()
 	s.watchers.Wait()
 }
@@ -83,12 +72,11 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 			// A heartbeat promises progress, which an origin with a hung disk cannot make.
 			if err := s.server.config.Backend.CheckHealth(); err != nil {
 				_ = s.sendResponse(encodeFailure(transientError{err})) // The client otherwise notices the silence.
-				wakeup.Sleep(ctx, heartbeatInterval)                   // lets the report precede the end of the other connections
+				wakeup.Sleep(ctx, heartbeatInterval)                   // lets the report precede the end of the link
 				return
 			}
-			writeTime := s.earlyWriteTime.Load()
-			needsHashes := writeTime != nil && time.Since(*writeTime) > heartbeatInterval
-			if s.sendResponse(&uploadpb.Response{IsHeartbeat: true, NeedsHashes: needsHashes}) != nil {
+			shared := s.upload.Load()
+			if s.sendResponse(&uploadpb.Response{IsHeartbeat: true, NeedsHashes: shared != nil && shared.needsHashes()}) != nil {
 				return
 			}
 		case <-ctx.Done():
@@ -106,9 +94,23 @@ func (s *session) sendResponse(response *uploadpb.Response) error {
 // sendFailure reports err and discards input until the client disconnects, since
 // closing a socket with unread input resets it and may discard the report.
 func (s *session) sendFailure(err error) {
-	s.server.config.Logger.Warn("publication request failed", "remote_address", s.conn.RemoteAddr().String(), "error", err)
-	if s.conn.SetDeadline(time.Now().Add(silenceTimeout)) == nil && s.sendResponse(encodeFailure(err)) == nil {
-		_, _ = io.Copy(io.Discard, cmp.Or[io.Reader](s.detachedReader, s.conn)) // ends with the connection
+	if s.conn.SetDeadline(time.Now().Add(silenceTimeout)) == nil {
+		s.reportFailure(err)
+		_, _ = io.Copy(io.Discard, s.conn) // ends with the connection
+	}
+}
+
+// reportFailure sends the first error of the session. It is safe for concurrent use.
+func (s *session) reportFailure(err error) {
+	s.failureOnce.Do(func() {
+		s.server.config.Logger.Warn("publication request failed", "remote_address", s.conn.RemoteAddr().String(), "error", err)
+		_ = s.sendResponse(encodeFailure(err)) // The client otherwise notices the end of the connection.
+	})
+}
+
+func (s *session) replaceUpload(shared *sharedUpload) {
+	if previous := s.upload.Swap(shared); previous != nil {
+		s.server.leaveUpload(previous)
 	}
 }
 
@@ -164,11 +166,7 @@ func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) 
 		return s.addHashes(kind.AddHashes.GetSegments())
 	case *uploadpb.Request_SetDeltaBase:
 		return s.setDeltaBase(kind.SetDeltaBase)
-	case *uploadpb.Request_Join:
-		return s.joinUpload(ctx, kind.Join)
-	case *uploadpb.Request_Piece:
-		return s.receivePiece(kind.Piece)
-	case *uploadpb.Request_Flush:
+	case *uploadpb.Request_Ping:
 		return s.sendResponse(&uploadpb.Response{})
 	case *uploadpb.Request_Finish:
 		return s.finishUpload()
@@ -187,38 +185,6 @@ func decodeDigest(encoded []byte) (manifest.Digest, error) {
 		return manifest.Digest{}, fmt.Errorf("digest has %d bytes, expected %d", len(encoded), len(manifest.Digest{}))
 	}
 	return manifest.Digest(encoded), nil
-}
-
-// attachUpload replaces the upload of the connection, unless err is set.
-func (s *session) attachUpload(shared *sharedUpload, err error) error {
-	if err != nil {
-		return err
-	}
-	if s.upload != nil {
-		s.server.leaveUpload(s.upload)
-	}
-	s.upload = shared
-	return nil
-}
-
-// joinUpload closes the connection once the one that opened the upload has ended.
-func (s *session) joinUpload(ctx context.Context, request *uploadpb.Join) error {
-	if err := s.attachUpload(s.server.joinUpload(request.GetUploadId())); err != nil {
-		return err
-	}
-	ended := s.upload.ended
-	s.watchers.Go(func() {
-		select {
-		case <-ended:
-			s.conn.Close()
-		case <-ctx.Done():
-		}
-	})
-	if !request.GetDetachesPieces() {
-		return nil
-	}
-	s.detachedReader = s.conn.OpenDetachedReader()
-	return s.sendResponse(&uploadpb.Response{})
 }
 
 // openUpload starts an upload that ends with ctx.
@@ -245,10 +211,12 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 			return err
 		}
 	}
-	if err := s.attachUpload(s.server.openUpload(opened)); err != nil {
+	shared, err := s.server.openUpload(ctx, s, opened)
+	if err != nil {
 		return err
 	}
-	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id, AcceptsDetachedPieces: true, DeltaRevision: deltacoder.EncodingRevision})
+	s.replaceUpload(shared)
+	return s.sendResponse(&uploadpb.Response{UploadId: shared.id})
 }
 
 // decodeFirstDigests disregards the entries of encoded beyond maxCount.
@@ -264,10 +232,11 @@ func decodeFirstDigests(encoded [][]byte, maxCount int) (digests []manifest.Dige
 }
 
 func (s *session) addHashes(segments [][]byte) error {
-	if s.upload == nil {
+	shared := s.upload.Load()
+	if shared == nil {
 		return errNoUpload
 	}
-	missing, err := s.upload.addSegments(segments)
+	missing, err := shared.addSegments(segments)
 	if err != nil {
 		return err
 	}
@@ -279,16 +248,12 @@ func (s *session) addHashes(segments [][]byte) error {
 }
 
 func (s *session) finishUpload() error {
-	if s.upload == nil {
+	shared := s.upload.Load()
+	if shared == nil {
 		return errNoUpload
 	}
-	if err := s.upload.Finish(); err != nil {
+	if err := shared.Finish(); err != nil {
 		return transientError{fmt.Errorf("make the release durable: %w", err)}
 	}
 	return s.sendResponse(&uploadpb.Response{})
-}
-
-// resizeBuffer returns size bytes of unspecified content, reusing buffer if possible.
-func resizeBuffer(buffer []byte, size int) []byte {
-	return slices.Grow(buffer[:0], size)[:size]
 }

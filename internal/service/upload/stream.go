@@ -38,11 +38,8 @@ type Transfer struct {
 	// Progress describes the current attempt.
 	Progress Progress
 
-	privateKey  ed25519.PrivateKey
-	pieceSize   int // of the largest piece
-	listedBytes int64
-	// originRevision is the deltacoder.EncodingRevision of the current attempt's origin, or 0 before revision 3.
-	originRevision uint32
+	privateKey ed25519.PrivateKey
+	pieceSize  int // of the largest piece
 }
 
 // Progress counts piece bytes.
@@ -72,7 +69,7 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 	if err != nil {
 		return nil, err
 	}
-	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey, pieceSize: source.PieceSize, listedBytes: source.ListedBytes}
+	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey, pieceSize: source.PieceSize}
 	transfer.EncodedDraft = manifest.MarshalDraft(source.Layout, transfer.Reader.ListSegmentPieceCounts(), publicKey)
 	transfer.Draft, err = manifest.ParseDraft(transfer.EncodedDraft)
 	return transfer, err
@@ -93,42 +90,21 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error
 	if err != nil {
 		return err
 	}
-	if transfer.listedBytes >= largeSourceBytes {
-		if err := c.addDataConnections(ctx, DataConnectionCount); err != nil {
+	sender := c.newSender(transfer, source.uploadID)
+	return sender.runWithLink(ctx, func(ctx context.Context) error {
+		if err := sender.sendPass(ctx, source.readerPass, source.offerSegments); err != nil || len(source.deferred) == 0 {
 			return err
 		}
-	}
-	sender, err := c.newSender(ctx, transfer, source.join)
-	if err != nil {
-		return err
-	}
-	if err := sender.sendPass(ctx, source.readerPass, source.offerSegments); err != nil {
-		return err
-	}
-	if len(source.deferred) > 0 {
-		if err := sender.resendPieces(ctx, slices.Sorted(slices.Values(source.deferred))); err != nil {
-			return err
-		}
-	}
-	for _, connection := range c.data {
-		connection.close()
-	}
-	return nil
+		return sender.resendPieces(ctx, slices.Sorted(slices.Values(source.deferred)))
+	})
 }
 
-// preferReportedError returns the failure that the origin has sent on any connection, or else err.
-// The origin closes all connections of an upload once one ends, so another may fail first, without a cause.
+// preferReportedError returns the failure that the origin has sent, or else err.
+// The origin ends the link with the control connection, so the link may fail first, without a cause.
 func (c *Client) preferReportedError(err error) error {
-	if _, isSourceError := errors.AsType[*SourceError](err); isSourceError {
-		return err
-	}
-	for _, connection := range append(slices.Clone(c.data), c.control) {
-		if connection == nil { // Its dial has failed.
-			continue
-		}
-		if reported := connection.reportedError.Load(); reported != nil {
-			return *reported
-		}
+	_, isSourceError := errors.AsType[*SourceError](err)
+	if reported := c.control.reportedError.Load(); reported != nil && !isSourceError {
+		return *reported
 	}
 	return err
 }
@@ -222,7 +198,7 @@ type hashOfferPass struct {
 	*readerPass
 
 	client   *Client
-	join     *uploadpb.Join
+	uploadID uint64
 	isQueued map[manifest.Digest]bool
 }
 
@@ -241,9 +217,7 @@ func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOffer
 	if err != nil {
 		return nil, err
 	}
-	transfer.originRevision = response.GetDeltaRevision()
-	join := &uploadpb.Join{UploadId: response.GetUploadId(), DetachesPieces: response.GetAcceptsDetachedPieces()}
-	return &hashOfferPass{readerPass: transfer.newPass(transfer.Reader), client: c, join: join, isQueued: map[manifest.Digest]bool{}}, nil
+	return &hashOfferPass{readerPass: transfer.newPass(transfer.Reader), client: c, uploadID: response.GetUploadId(), isQueued: map[manifest.Digest]bool{}}, nil
 }
 
 // offerSegments sends each segment once it is hashed, and queues its missing pieces.
@@ -254,8 +228,6 @@ func (s *hashOfferPass) offerSegments(ctx context.Context) error {
 		case <-s.client.needsHashes:
 			s.Reader.DiscardPieces()
 			continue
-		case <-s.client.control.closed:
-			return s.client.control.explainFailure(ctx)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

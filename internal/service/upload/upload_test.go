@@ -21,6 +21,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/record/recordpb"
+	"rackswarm/internal/service/piecelink"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
 )
@@ -117,28 +118,31 @@ func TestHungDiskFailsTheUploadWithoutRefusingIt(t *testing.T) {
 	require.NotErrorAs(t, err, new(*RefusedError))
 }
 
-// joinUpload returns a sender that has joined an upload of one piece, and that piece.
-func joinUpload(t *testing.T, detachesPieces bool) (*Client, *pieceSender, []byte) {
+// openSender returns the sender of an open upload of one piece, and that piece.
+func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
 	t.Helper()
-	client, transfer := startOrigin(t, &memoryBackend{}, t.TempDir()).dialClient(t), startSimpleTransfer(t, listSeeds(1))
+	return openSenderAt(t, startOrigin(t, &memoryBackend{}, t.TempDir()))
+}
+
+func openSenderAt(t *testing.T, origin *testOrigin) (*Client, *pieceSender, []byte) {
+	t.Helper()
+	client, transfer := origin.dialClient(t), startSimpleTransfer(t, listSeeds(1))
 	source, err := client.openUpload(t.Context(), transfer)
 	require.NoError(t, err)
 	require.NoError(t, source.offerSegments(t.Context()))
 	piece, release := transfer.Reader.BorrowPiece(0)
 	defer release()
-	source.join.DetachesPieces = detachesPieces
-	sender, err := client.newSender(t.Context(), transfer, source.join)
-	require.NoError(t, err)
-	return client, sender, bytes.Clone(piece)
+	return client, client.newSender(transfer, source.uploadID), bytes.Clone(piece)
 }
 
-// openSender is joinUpload for a sender that uses the control connection, so that FinishUpload follows its piece.
-func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
+func sendAndConfirm(t *testing.T, sender *pieceSender, payload piecelink.Payload) error {
 	t.Helper()
-	client, sender, piece := joinUpload(t, false)
-	sender.idle = make(chan *connection, 1)
-	sender.idle <- client.control
-	return client, sender, piece
+	return sender.runWithLink(t.Context(), func(ctx context.Context) error {
+		if err := sender.sendPayload(ctx, payload); err != nil {
+			return err
+		}
+		return sender.waitForConfirmations(ctx)
+	})
 }
 
 func TestBusyHostIsNoSlowLink(t *testing.T) {
@@ -151,17 +155,16 @@ func TestBusyHostIsNoSlowLink(t *testing.T) {
 		"busy origin or publisher":   {time.Second, time.Millisecond, false},
 		"slow source on a long path": {time.Millisecond, time.Second, false},
 	} {
-		meter := linkMeter{connectionCount: 4}
-		meter.addWrite(50e6, test.writeTime, test.networkTime)
-		require.Equal(t, test.expected, meter.isSlowerThan(version1Threshold), name)
+		meter := linkMeter{}
+		meter.addWrite(200e6, test.writeTime, test.networkTime)
+		require.Equal(t, test.expected, meter.isSlowerThan(smallestDeltaThreshold), name)
 	}
 }
 
 func TestWrongBytesAreRefused(t *testing.T) {
-	client, sender, piece := openSender(t)
+	_, sender, piece := openSender(t)
 	piece[0]++
-	require.NoError(t, sender.sendPiece(t.Context(), 0, piece, effort.Smallest))
-	requireRefusal(t, client.FinishUpload(t.Context()), "piece 0: hash mismatch")
+	requireRefusal(t, sendAndConfirm(t, sender, buildPayload(t, piece, effort.Smallest)), "piece 0: hash mismatch")
 }
 
 func TestFinishFailsWhilePiecesAreMissing(t *testing.T) {
@@ -183,7 +186,7 @@ func TestUnsafePathsAreRefused(t *testing.T) {
 
 func TestNodeCredentialsAreRefused(t *testing.T) {
 	origin := startOrigin(t, &memoryBackend{}, t.TempDir())
-	_, err := Dial(t.Context(), transport.NewDialer(origin.fleet.Node, transport.Options{}), origin.address, 0)
+	_, err := Dial(t.Context(), transport.NewDialer(origin.fleet.Node, transport.Options{}), origin.address)
 	requireRefusal(t, err, "node credentials cannot publish")
 }
 
@@ -224,15 +227,10 @@ func FuzzSession(f *testing.F) {
 	origin, transfer := startOrigin(f, &memoryBackend{}, f.TempDir()), startSimpleTransfer(f, listSeeds(2))
 	dialer := transport.NewDialer(origin.fleet.Operator, transport.Options{})
 	for _, request := range []*uploadpb.Request{
-		{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: 1, DetachesPieces: true}}},
-		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 1}}},
-		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 2}}},
-		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{EncodedSize: 9}}},
 		{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{DraftSize: 1 << 31}}},
 		{Kind: &uploadpb.Request_AddHashes{AddHashes: &uploadpb.AddHashes{Segments: [][]byte{{1}, {2}}}}},
 		{Kind: &uploadpb.Request_SetDeltaBase{SetDeltaBase: &uploadpb.SetDeltaBase{ManifestDigest: make([]byte, 32), MapSize: 9}}},
 		{Kind: &uploadpb.Request_ChecksumFile{ChecksumFile: &uploadpb.ChecksumFile{ManifestDigest: make([]byte, 32)}}},
-		{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: 1 << 40}}},
 		{Kind: &uploadpb.Request_ReadFile{ReadFile: &uploadpb.ReadFile{ManifestDigest: make([]byte, 32), Offset: 1 << 63, Size: 1}}},
 		{Kind: &uploadpb.Request_GetManifests{GetManifests: &uploadpb.GetManifests{Digests: [][]byte{{1}}}}},
 		{Kind: &uploadpb.Request_AddRecord{AddRecord: &uploadpb.AddRecord{Envelope: []byte("{}")}}},
@@ -268,11 +266,4 @@ func BenchmarkUpload(b *testing.B) {
 			}
 		})
 	}
-}
-
-func TestFailedDialOfADataConnectionKeepsItsError(t *testing.T) {
-	client := startOrigin(t, &memoryBackend{}, t.TempDir()).dialClient(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	require.ErrorIs(t, client.preferReportedError(client.addDataConnections(ctx, 1)), context.Canceled)
 }

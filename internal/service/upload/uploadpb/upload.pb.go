@@ -34,9 +34,7 @@ type Request struct {
 	//	*Request_ReadFile
 	//	*Request_Open
 	//	*Request_AddHashes
-	//	*Request_Join
-	//	*Request_Piece
-	//	*Request_Flush
+	//	*Request_Ping
 	//	*Request_Finish
 	//	*Request_AddRecord
 	//	*Request_ChecksumFile
@@ -120,28 +118,10 @@ func (x *Request) GetAddHashes() *AddHashes {
 	return nil
 }
 
-func (x *Request) GetJoin() *Join {
+func (x *Request) GetPing() *Ping {
 	if x != nil {
-		if x, ok := x.Kind.(*Request_Join); ok {
-			return x.Join
-		}
-	}
-	return nil
-}
-
-func (x *Request) GetPiece() *Piece {
-	if x != nil {
-		if x, ok := x.Kind.(*Request_Piece); ok {
-			return x.Piece
-		}
-	}
-	return nil
-}
-
-func (x *Request) GetFlush() *Flush {
-	if x != nil {
-		if x, ok := x.Kind.(*Request_Flush); ok {
-			return x.Flush
+		if x, ok := x.Kind.(*Request_Ping); ok {
+			return x.Ping
 		}
 	}
 	return nil
@@ -212,16 +192,8 @@ type Request_AddHashes struct {
 	AddHashes *AddHashes `protobuf:"bytes,4,opt,name=add_hashes,json=addHashes,proto3,oneof"`
 }
 
-type Request_Join struct {
-	Join *Join `protobuf:"bytes,5,opt,name=join,proto3,oneof"`
-}
-
-type Request_Piece struct {
-	Piece *Piece `protobuf:"bytes,6,opt,name=piece,proto3,oneof"`
-}
-
-type Request_Flush struct {
-	Flush *Flush `protobuf:"bytes,7,opt,name=flush,proto3,oneof"`
+type Request_Ping struct {
+	Ping *Ping `protobuf:"bytes,7,opt,name=ping,proto3,oneof"`
 }
 
 type Request_Finish struct {
@@ -252,11 +224,7 @@ func (*Request_Open) isRequest_Kind() {}
 
 func (*Request_AddHashes) isRequest_Kind() {}
 
-func (*Request_Join) isRequest_Kind() {}
-
-func (*Request_Piece) isRequest_Kind() {}
-
-func (*Request_Flush) isRequest_Kind() {}
+func (*Request_Ping) isRequest_Kind() {}
 
 func (*Request_Finish) isRequest_Kind() {}
 
@@ -713,78 +681,22 @@ func (x *SetDeltaBase) GetMapSize() uint32 {
 	return 0
 }
 
-// Join attaches the connection to an upload of another connection. It has no response without detaches_pieces.
-type Join struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	UploadId uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	// Pieces follow as detached payloads. The client sends nothing more until the response.
-	DetachesPieces bool `protobuf:"varint,2,opt,name=detaches_pieces,json=detachesPieces,proto3" json:"detaches_pieces,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Join) Reset() {
-	*x = Join{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Join) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Join) ProtoMessage() {}
-
-func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Join.ProtoReflect.Descriptor instead.
-func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Join) GetUploadId() uint64 {
-	if x != nil {
-		return x.UploadId
-	}
-	return 0
-}
-
-func (x *Join) GetDetachesPieces() bool {
-	if x != nil {
-		return x.DetachesPieces
-	}
-	return false
-}
-
-// Piece precedes the bytes of a piece. It has no response.
+// Piece is the header of a payload on the upload's link. The payload's ID is the index of the piece in the draft.
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the draft.
-	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Zero if the raw piece follows, else the size of the compressed piece or the delta.
-	EncodedSize uint32 `protobuf:"varint,2,opt,name=encoded_size,json=encodedSize,proto3" json:"encoded_size,omitempty"`
-	// After Join.detaches_pieces: the AES key and the nonce of the payload.
-	PayloadKey []byte `protobuf:"bytes,3,opt,name=payload_key,json=payloadKey,proto3" json:"payload_key,omitempty"`
+	// The AES key and the nonce of the payload.
+	PayloadKey []byte `protobuf:"bytes,1,opt,name=payload_key,json=payloadKey,proto3" json:"payload_key,omitempty"`
+	// The payload is the compressed piece or a delta.
+	IsEncoded bool `protobuf:"varint,2,opt,name=is_encoded,json=isEncoded,proto3" json:"is_encoded,omitempty"`
 	// The encoding is the fast variant, so a smaller one may exist.
-	IsFast        bool `protobuf:"varint,4,opt,name=is_fast,json=isFast,proto3" json:"is_fast,omitempty"`
+	IsFast        bool `protobuf:"varint,3,opt,name=is_fast,json=isFast,proto3" json:"is_fast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +708,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,21 +721,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Piece) GetIndex() uint32 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *Piece) GetEncodedSize() uint32 {
-	if x != nil {
-		return x.EncodedSize
-	}
-	return 0
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Piece) GetPayloadKey() []byte {
@@ -833,6 +731,13 @@ func (x *Piece) GetPayloadKey() []byte {
 	return nil
 }
 
+func (x *Piece) GetIsEncoded() bool {
+	if x != nil {
+		return x.IsEncoded
+	}
+	return false
+}
+
 func (x *Piece) GetIsFast() bool {
 	if x != nil {
 		return x.IsFast
@@ -840,8 +745,8 @@ func (x *Piece) GetIsFast() bool {
 	return false
 }
 
-// Flush is answered once every earlier piece on the connection is written.
-type Flush struct {
+// Ping is answered once the origin is ready.
+type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ignored. It lets a client measure the path.
 	Padding       []byte `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -849,21 +754,21 @@ type Flush struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Flush) Reset() {
-	*x = Flush{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+func (x *Ping) Reset() {
+	*x = Ping{}
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Flush) String() string {
+func (x *Ping) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Flush) ProtoMessage() {}
+func (*Ping) ProtoMessage() {}
 
-func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+func (x *Ping) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,12 +779,12 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Flush.ProtoReflect.Descriptor instead.
-func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
+// Deprecated: Use Ping.ProtoReflect.Descriptor instead.
+func (*Ping) Descriptor() ([]byte, []int) {
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Flush) GetPadding() []byte {
+func (x *Ping) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
 	}
@@ -895,7 +800,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +812,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +825,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
 }
 
 // AddRecord hands the origin a committed record.
@@ -933,7 +838,7 @@ type AddRecord struct {
 
 func (x *AddRecord) Reset() {
 	*x = AddRecord{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +850,7 @@ func (x *AddRecord) String() string {
 func (*AddRecord) ProtoMessage() {}
 
 func (x *AddRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +863,7 @@ func (x *AddRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRecord.ProtoReflect.Descriptor instead.
 func (*AddRecord) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddRecord) GetEnvelope() []byte {
@@ -983,8 +888,6 @@ type Response struct {
 	AvailableBytes int64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// For SetDeltaBase: the origin holds all of the base.
 	HasDeltaBase bool `protobuf:"varint,9,opt,name=has_delta_base,json=hasDeltaBase,proto3" json:"has_delta_base,omitempty"`
-	// For Open and SetDeltaBase: the highest revision of the encodings that the origin decodes. Absent below 2.
-	DeltaRevision uint32 `protobuf:"varint,20,opt,name=delta_revision,json=deltaRevision,proto3" json:"delta_revision,omitempty"`
 	// For GetManifests and FindRelease; absent if the name is unknown.
 	NamedRelease *recordpb.Release `protobuf:"bytes,5,opt,name=named_release,json=namedRelease,proto3" json:"named_release,omitempty"`
 	// For ReadFile.
@@ -995,8 +898,6 @@ type Response struct {
 	ContentDigest []byte `protobuf:"bytes,21,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	// For Open.
 	UploadId uint64 `protobuf:"varint,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	// For Open: the origin knows Join.detaches_pieces.
-	AcceptsDetachedPieces bool `protobuf:"varint,13,opt,name=accepts_detached_pieces,json=acceptsDetachedPieces,proto3" json:"accepts_detached_pieces,omitempty"`
 	// For AddHashes: the pieces of the segments that the origin lacks.
 	MissingPieces []uint32 `protobuf:"varint,8,rep,packed,name=missing_pieces,json=missingPieces,proto3" json:"missing_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1005,7 +906,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +918,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +931,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetIsHeartbeat() bool {
@@ -1075,13 +976,6 @@ func (x *Response) GetHasDeltaBase() bool {
 	return false
 }
 
-func (x *Response) GetDeltaRevision() uint32 {
-	if x != nil {
-		return x.DeltaRevision
-	}
-	return 0
-}
-
 func (x *Response) GetNamedRelease() *recordpb.Release {
 	if x != nil {
 		return x.NamedRelease
@@ -1117,13 +1011,6 @@ func (x *Response) GetUploadId() uint64 {
 	return 0
 }
 
-func (x *Response) GetAcceptsDetachedPieces() bool {
-	if x != nil {
-		return x.AcceptsDetachedPieces
-	}
-	return false
-}
-
 func (x *Response) GetMissingPieces() []uint32 {
 	if x != nil {
 		return x.MissingPieces
@@ -1146,7 +1033,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1045,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1058,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failure) GetMessage() string {
@@ -1214,7 +1101,7 @@ type NameIndex struct {
 
 func (x *NameIndex) Reset() {
 	*x = NameIndex{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[15]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1113,7 @@ func (x *NameIndex) String() string {
 func (*NameIndex) ProtoMessage() {}
 
 func (x *NameIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[15]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1126,7 @@ func (x *NameIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameIndex.ProtoReflect.Descriptor instead.
 func (*NameIndex) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NameIndex) GetFormatVersion() uint32 {
@@ -1260,16 +1147,14 @@ var File_internal_service_upload_uploadpb_upload_proto protoreflect.FileDescript
 
 const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
-	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xf8\x05\n" +
+	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\x90\x05\n" +
 	"\aRequest\x12H\n" +
 	"\rget_manifests\x18\x01 \x01(\v2!.rackswarm.upload.v2.GetManifestsH\x00R\fgetManifests\x12<\n" +
 	"\tread_file\x18\x02 \x01(\v2\x1d.rackswarm.upload.v2.ReadFileH\x00R\breadFile\x12/\n" +
 	"\x04open\x18\x03 \x01(\v2\x19.rackswarm.upload.v2.OpenH\x00R\x04open\x12?\n" +
 	"\n" +
 	"add_hashes\x18\x04 \x01(\v2\x1e.rackswarm.upload.v2.AddHashesH\x00R\taddHashes\x12/\n" +
-	"\x04join\x18\x05 \x01(\v2\x19.rackswarm.upload.v2.JoinH\x00R\x04join\x122\n" +
-	"\x05piece\x18\x06 \x01(\v2\x1a.rackswarm.upload.v2.PieceH\x00R\x05piece\x122\n" +
-	"\x05flush\x18\a \x01(\v2\x1a.rackswarm.upload.v2.FlushH\x00R\x05flush\x125\n" +
+	"\x04ping\x18\a \x01(\v2\x19.rackswarm.upload.v2.PingH\x00R\x04ping\x125\n" +
 	"\x06finish\x18\b \x01(\v2\x1b.rackswarm.upload.v2.FinishH\x00R\x06finish\x12?\n" +
 	"\n" +
 	"add_record\x18\t \x01(\v2\x1e.rackswarm.upload.v2.AddRecordH\x00R\taddRecord\x12H\n" +
@@ -1310,21 +1195,18 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"R\n" +
 	"\fSetDeltaBase\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x19\n" +
-	"\bmap_size\x18\x02 \x01(\rR\amapSize\"L\n" +
-	"\x04Join\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12'\n" +
-	"\x0fdetaches_pieces\x18\x02 \x01(\bR\x0edetachesPieces\"z\n" +
-	"\x05Piece\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
-	"\fencoded_size\x18\x02 \x01(\rR\vencodedSize\x12\x1f\n" +
-	"\vpayload_key\x18\x03 \x01(\fR\n" +
-	"payloadKey\x12\x17\n" +
-	"\ais_fast\x18\x04 \x01(\bR\x06isFast\"!\n" +
-	"\x05Flush\x12\x18\n" +
+	"\bmap_size\x18\x02 \x01(\rR\amapSize\"`\n" +
+	"\x05Piece\x12\x1f\n" +
+	"\vpayload_key\x18\x01 \x01(\fR\n" +
+	"payloadKey\x12\x1d\n" +
+	"\n" +
+	"is_encoded\x18\x02 \x01(\bR\tisEncoded\x12\x17\n" +
+	"\ais_fast\x18\x03 \x01(\bR\x06isFast\" \n" +
+	"\x04Ping\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xd5\x04\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xf6\x03\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fneeds_hashes\x18\n" +
@@ -1332,14 +1214,12 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x1c.rackswarm.upload.v2.FailureR\afailure\x12\x1c\n" +
 	"\tmanifests\x18\x03 \x03(\fR\tmanifests\x12'\n" +
 	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12$\n" +
-	"\x0ehas_delta_base\x18\t \x01(\bR\fhasDeltaBase\x12%\n" +
-	"\x0edelta_revision\x18\x14 \x01(\rR\rdeltaRevision\x12A\n" +
+	"\x0ehas_delta_base\x18\t \x01(\bR\fhasDeltaBase\x12A\n" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12&\n" +
 	"\fcontent_hash\x18\f \x01(\x06H\x00R\vcontentHash\x88\x01\x01\x12%\n" +
 	"\x0econtent_digest\x18\x15 \x01(\fR\rcontentDigest\x12\x1b\n" +
-	"\tupload_id\x18\a \x01(\x04R\buploadId\x126\n" +
-	"\x17accepts_detached_pieces\x18\r \x01(\bR\x15acceptsDetachedPieces\x12%\n" +
+	"\tupload_id\x18\a \x01(\x04R\buploadId\x12%\n" +
 	"\x0emissing_pieces\x18\b \x03(\rR\rmissingPiecesB\x0f\n" +
 	"\r_content_hashJ\x04\b\v\x10\f\"\x92\x01\n" +
 	"\aFailure\x12\x18\n" +
@@ -1364,7 +1244,7 @@ func file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP() []byte {
 	return file_internal_service_upload_uploadpb_upload_proto_rawDescData
 }
 
-var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_service_upload_uploadpb_upload_proto_goTypes = []any{
 	(*Request)(nil),           // 0: rackswarm.upload.v2.Request
 	(*GetManifests)(nil),      // 1: rackswarm.upload.v2.GetManifests
@@ -1374,39 +1254,36 @@ var file_internal_service_upload_uploadpb_upload_proto_goTypes = []any{
 	(*Open)(nil),              // 5: rackswarm.upload.v2.Open
 	(*AddHashes)(nil),         // 6: rackswarm.upload.v2.AddHashes
 	(*SetDeltaBase)(nil),      // 7: rackswarm.upload.v2.SetDeltaBase
-	(*Join)(nil),              // 8: rackswarm.upload.v2.Join
-	(*Piece)(nil),             // 9: rackswarm.upload.v2.Piece
-	(*Flush)(nil),             // 10: rackswarm.upload.v2.Flush
-	(*Finish)(nil),            // 11: rackswarm.upload.v2.Finish
-	(*AddRecord)(nil),         // 12: rackswarm.upload.v2.AddRecord
-	(*Response)(nil),          // 13: rackswarm.upload.v2.Response
-	(*Failure)(nil),           // 14: rackswarm.upload.v2.Failure
-	(*NameIndex)(nil),         // 15: rackswarm.upload.v2.NameIndex
-	(*recordpb.Position)(nil), // 16: rackswarm.record.v1.Position
-	(*recordpb.Release)(nil),  // 17: rackswarm.record.v1.Release
+	(*Piece)(nil),             // 8: rackswarm.upload.v2.Piece
+	(*Ping)(nil),              // 9: rackswarm.upload.v2.Ping
+	(*Finish)(nil),            // 10: rackswarm.upload.v2.Finish
+	(*AddRecord)(nil),         // 11: rackswarm.upload.v2.AddRecord
+	(*Response)(nil),          // 12: rackswarm.upload.v2.Response
+	(*Failure)(nil),           // 13: rackswarm.upload.v2.Failure
+	(*NameIndex)(nil),         // 14: rackswarm.upload.v2.NameIndex
+	(*recordpb.Position)(nil), // 15: rackswarm.record.v1.Position
+	(*recordpb.Release)(nil),  // 16: rackswarm.record.v1.Release
 }
 var file_internal_service_upload_uploadpb_upload_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.upload.v2.Request.get_manifests:type_name -> rackswarm.upload.v2.GetManifests
 	3,  // 1: rackswarm.upload.v2.Request.read_file:type_name -> rackswarm.upload.v2.ReadFile
 	5,  // 2: rackswarm.upload.v2.Request.open:type_name -> rackswarm.upload.v2.Open
 	6,  // 3: rackswarm.upload.v2.Request.add_hashes:type_name -> rackswarm.upload.v2.AddHashes
-	8,  // 4: rackswarm.upload.v2.Request.join:type_name -> rackswarm.upload.v2.Join
-	9,  // 5: rackswarm.upload.v2.Request.piece:type_name -> rackswarm.upload.v2.Piece
-	10, // 6: rackswarm.upload.v2.Request.flush:type_name -> rackswarm.upload.v2.Flush
-	11, // 7: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
-	12, // 8: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
-	4,  // 9: rackswarm.upload.v2.Request.checksum_file:type_name -> rackswarm.upload.v2.ChecksumFile
-	2,  // 10: rackswarm.upload.v2.Request.find_release:type_name -> rackswarm.upload.v2.FindRelease
-	7,  // 11: rackswarm.upload.v2.Request.set_delta_base:type_name -> rackswarm.upload.v2.SetDeltaBase
-	16, // 12: rackswarm.upload.v2.Open.publication:type_name -> rackswarm.record.v1.Position
-	14, // 13: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
-	17, // 14: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
-	17, // 15: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 4: rackswarm.upload.v2.Request.ping:type_name -> rackswarm.upload.v2.Ping
+	10, // 5: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
+	11, // 6: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
+	4,  // 7: rackswarm.upload.v2.Request.checksum_file:type_name -> rackswarm.upload.v2.ChecksumFile
+	2,  // 8: rackswarm.upload.v2.Request.find_release:type_name -> rackswarm.upload.v2.FindRelease
+	7,  // 9: rackswarm.upload.v2.Request.set_delta_base:type_name -> rackswarm.upload.v2.SetDeltaBase
+	15, // 10: rackswarm.upload.v2.Open.publication:type_name -> rackswarm.record.v1.Position
+	13, // 11: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
+	16, // 12: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
+	16, // 13: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_upload_uploadpb_upload_proto_init() }
@@ -1419,23 +1296,21 @@ func file_internal_service_upload_uploadpb_upload_proto_init() {
 		(*Request_ReadFile)(nil),
 		(*Request_Open)(nil),
 		(*Request_AddHashes)(nil),
-		(*Request_Join)(nil),
-		(*Request_Piece)(nil),
-		(*Request_Flush)(nil),
+		(*Request_Ping)(nil),
 		(*Request_Finish)(nil),
 		(*Request_AddRecord)(nil),
 		(*Request_ChecksumFile)(nil),
 		(*Request_FindRelease)(nil),
 		(*Request_SetDeltaBase)(nil),
 	}
-	file_internal_service_upload_uploadpb_upload_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_service_upload_uploadpb_upload_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_upload_uploadpb_upload_proto_rawDesc), len(file_internal_service_upload_uploadpb_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
