@@ -73,12 +73,45 @@ func (p *planner) splitSegment(segment []*node, isFlat bool, labels labelSizes) 
 		}
 	}
 	if !p.isAwaiting {
-		// A node that is near no other of its site may be in a rack of another.
+		// A node that is near no other of its site may be in a rack of another, and one moves only if it is far from its own.
 		p.partitionNodes(sets, search{judgePath: scale.judgePath, hasTrains: true, countFarPaths: func(a, b []*node) int {
-			return countIf(isSole(a) != isSole(b) && findSite(a) != findSite(b))
+			switch {
+			case findSite(a) == findSite(b):
+				return 0
+			case isSole(a) || isSole(b):
+				return countIf(isSole(a) != isSole(b))
+			default:
+				return splitPathCount * countIf(sharesSite(a, b))
+			}
 		}}, searchWidths)
 	}
-	return sets
+	return dissolveSlowSets(sets, scale)
+}
+
+// dissolveSlowSets makes sole nodes of each slow set that is not far faster inside than outward, such as two servers with slow ports.
+func dissolveSlowSets(sets [][]*node, scale rateScale) (kept [][]*node) {
+	indexes, outwardRates := indexSets(sets), make([]float64, len(sets))
+	visitPathsBetween(sets, func(from *node, known edge) {
+		for _, index := range []int{indexes[from], indexes[known.peer]} {
+			outwardRates[index] = max(outwardRates[index], known.BytesPerSecond)
+		}
+	})
+	for index, set := range sets {
+		if rate := measureScale(listSingletons(set)).topRate; minRateRatio*rate <= scale.topRate && rate < minRateRatio*outwardRates[index] {
+			kept = append(kept, listSingletons(set)...)
+		} else {
+			kept = append(kept, set)
+		}
+	}
+	return kept
+}
+
+func sharesSite(a, b []*node) bool {
+	sites := map[string]bool{}
+	for _, current := range a {
+		sites[current.Site] = true
+	}
+	return slices.ContainsFunc(b, func(current *node) bool { return sites[current.Site] })
 }
 
 func isSole(set []*node) bool { return len(set) == 1 }

@@ -3,6 +3,7 @@ package locality
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,15 +40,19 @@ type part struct {
 // buildRacks splits each label by cluster, and joins the parts within a cluster that is known to be a rack.
 // Two whole labeled racks never join, since a train cannot tell an uplink that is as fast as a port from none.
 func buildRacks(clusters []*cluster, labels labelSizes) (racks []*rack) {
-	hasCluster := map[string]bool{}
+	// An outlier says nothing about its label, so located omits it.
+	hasCluster, located := map[string]bool{}, maps.Clone(labels)
 	for _, current := range clusters {
-		hasCluster[current.site] = hasCluster[current.site] || !current.isOutlier
+		if hasCluster[current.site] = hasCluster[current.site] || !current.isOutlier; current.isOutlier {
+			located[current.nodes[0].Location]--
+		}
 	}
 	var parts []*part
 	for _, current := range clusters {
-		hasWholeRack := false
+		hasWholeRack, firstIndex := false, len(parts)
 		for _, nodes := range groupBy(current.nodes, getLabel) {
-			added, isWhole := &part{nodes: nodes, cluster: current, site: nodes[0].Site}, labels.isWholeRack(nodes)
+			label := nodes[0].Location
+			added, isWhole := &part{nodes: nodes, cluster: current, site: label.Site}, labels[label] > 1 && len(nodes) == located[label]
 			if hasCluster[added.site] {
 				added.site = current.site
 			}
@@ -56,6 +61,7 @@ func buildRacks(clusters []*cluster, labels labelSizes) (racks []*rack) {
 			}
 			parts = append(parts, added)
 		}
+		joinMinorityParts(parts[firstIndex:], located)
 	}
 	for _, siblings := range groupBy(parts, func(current *part) topology.Location { return current.nodes[0].Location }) {
 		joinSoleNodes(siblings, labels)
@@ -71,11 +77,23 @@ func buildRacks(clusters []*cluster, labels labelSizes) (racks []*rack) {
 	return racks
 }
 
+// joinMinorityParts moves a few nodes that are far from most of their label to the only other rack of their cluster.
+func joinMinorityParts(parts []*part, labels labelSizes) {
+	majorities := slices.DeleteFunc(slices.Clone(parts), func(current *part) bool { return 2*len(current.nodes) <= labels[current.nodes[0].Location] })
+	for _, current := range parts {
+		if len(majorities) == 1 && current.site == majorities[0].site && len(current.nodes) <= len(majorities[0].nodes)/2 {
+			current.rack = majorities[0].rack
+		}
+	}
+}
+
 // joinSoleNodes decides about the nodes of one label that are near no other node.
 func joinSoleNodes(siblings []*part, labels labelSizes) {
 	label := siblings[0].nodes[0].Location
 	sole := slices.DeleteFunc(slices.Clone(siblings), func(current *part) bool { return len(current.cluster.nodes) > 1 })
-	largest := slices.MaxFunc(siblings, func(a, b *part) int { return cmp.Compare(len(a.nodes), len(b.nodes)) })
+	largest := slices.MaxFunc(siblings, func(a, b *part) int {
+		return cmp.Or(cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(len(a.cluster.nodes), len(b.cluster.nodes)))
+	})
 	hasMainPart := len(largest.cluster.nodes) > 1 && largest.site == label.Site && 2*len(largest.nodes) > labels[label]-len(sole)
 	for _, current := range sole {
 		switch {

@@ -151,6 +151,30 @@ func TestRacksAreFoundOnceBusyHostsRecover(t *testing.T) {
 	}
 }
 
+func TestSlowPortsOnAFlatNetworkMoveNoServer(t *testing.T) {
+	for seed := range uint64(300) {
+		random, n := rand.New(rand.NewPCG(seed, 2)), newNetwork(2, 1, 2, 4)
+		for _, current := range n.hosts {
+			current.site, current.rack = 0, 0
+			current.portRate = []float64{portRate, portRate, portRate, portRate / 10, portRate / 30}[random.IntN(5)]
+		}
+		n.distortResult = func(result *Result) { result.IsSaturated = result.IsSaturated && random.IntN(4) > 0 }
+		n.runSurvey(t, 0)
+		require.Empty(t, n.listPlacedNames(), "seed %d", seed)
+	}
+}
+
+func TestMislabeledServerJoinsTheOnlyRackOfItsSite(t *testing.T) {
+	runWithAndWithoutRouters(t, func() *mockNetwork {
+		n := newNetwork(2, 1, 1, 6)
+		n.hosts[8].Site = "s0"
+		return n
+	}, func(t *testing.T, n *mockNetwork) {
+		t.Helper()
+		n.requireRealRacks(t)
+	})
+}
+
 func TestPodsAreFoundByHopCount(t *testing.T) {
 	for name, getRack := range map[string]func(*host) string{"rack labels": func(current *host) string { return current.Rack }, "one label": getZone} {
 		t.Run(name, func(t *testing.T) {
