@@ -1,5 +1,7 @@
 # Ordering commands by consensus
 
+[One durable log](durable-log.md) has replaced much of this design.
+
 ## Problem
 
 The highest record won, over the whole state, and positions came from clocks and fixed steps. With default settings a fleet went from v3 back to v2,

@@ -1,5 +1,7 @@
 # Witnesses and voters
 
+[One durable log](durable-log.md) has replaced much of this design.
+
 ## Problem
 
 Trackers need no backup, so the nodes keep each confirmed command. Every set of nodes that can confirm a command must therefore intersect every set from which a restarted tracker or server takes the newest record.

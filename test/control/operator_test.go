@@ -2,7 +2,6 @@ package control
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"time"
 
@@ -26,20 +25,21 @@ func computeDigest(releaseName string) manifest.Digest { return sha256.Sum256([]
 func (w *world) commitRecord(action record.Action, command func(*edit)) bool {
 	parent := w.committed
 	state := w.getController().ApplyRollbacks(parent.GetState()).Clone()
-	state.Position = record.Position{Generation: 1, Sequence: state.Position.Sequence + 1, Nonce: w.random.Uint64N(1 << 63)}
-	state.Action, state.ParentDigest, state.Lineage, state.Trackers = action, parent.GetDigest(), record.NewLineage(parent), record.TrackerGroup{ID: 1}
-	for _, member := range w.trackers {
-		state.Trackers.Addresses = append(state.Trackers.Addresses, member.address)
+	state.Position.Generation, state.Position.Sequence, state.Position.Nonce = 1, state.Position.Sequence+1, w.random.Uint64N(1<<63)
+	if action == record.ActionRecoverGroup {
+		state.Position.Epoch, state.Position.Sequence = state.Position.Epoch+1, 1
+	}
+	state.Action, state.ParentDigest, state.Lineage, state.Trackers = action, parent.GetDigest(), record.NewLineage(parent), record.TrackerGroup{ID: 1 + state.Position.Epoch}
+	for _, each := range w.trackers {
+		state.Trackers.Addresses = append(state.Trackers.Addresses, each.member.Address)
 	}
 	next := &edit{Channel: state.GetChannel(channelName), fleet: &state}
 	command(next)
 	state.Channels[channelName] = next.Channel
-	envelope := fmt.Appendf(nil, "record %d", len(w.records))
-	signed := &record.Record{State: state, Envelope: envelope, Digest: sha256.Sum256(envelope)}
-	w.records[string(envelope)] = signed
+	signed := w.records.Sign(state)
 	for range 30 {
-		for _, member := range w.trackers {
-			w.scheduleOn(&member.host, 0, func() { member.replica.Propose(member.readClock(), signed) })
+		for _, each := range w.trackers {
+			w.scheduleOn(&each.host, 0, func() { each.member.Submit(parent, signed) })
 		}
 		if w.runUntil(500*time.Millisecond, func() bool { return w.committed != parent }) {
 			break

@@ -3,12 +3,14 @@ package control
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/activation/agentstate"
+	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
 )
 
@@ -105,22 +107,28 @@ func (w *world) startRandomRollout(name string) {
 
 // injectHarmlessFault costs only time, and ends within quiescenceTime.
 func (w *world) injectHarmlessFault() {
-	duration, kind := w.drawDuration(90*time.Second), w.random.IntN(6)
-	victim, member := w.servers[w.random.IntN(len(w.servers))], w.trackers[w.random.IntN(len(w.trackers))]
-	w.t.Logf("%s: fault %d of %s or %s, for %s", w.now, kind, victim.config.Self.Name, member.address, duration)
+	duration, kind := w.drawDuration(90*time.Second), w.random.IntN(8)
+	victim, target := w.servers[w.random.IntN(len(w.servers))], w.trackers[w.random.IntN(len(w.trackers))]
+	w.t.Logf("%s: fault %d of %s or %s, for %s", w.now, kind, victim.config.Self.Name, target.member.Address, duration)
 	switch {
 	case kind <= 1 && !victim.isDown:
 		[]func(){victim.killProcess, victim.stopProcess}[kind]()
 		w.schedule(duration, victim.startProcess)
 	case kind == 2:
-		member.isDown = true
-		w.schedule(duration, member.startProcess)
+		target.isDown = true
+		w.schedule(duration, target.startProcess)
 	case kind == 3:
-		victim.pausedUntil, victim.isDisturbed, member.pausedUntil = w.now+duration, true, w.now+duration/3
+		victim.pausedUntil, victim.isDisturbed, target.pausedUntil = w.now+duration, true, w.now+duration/3
 	case kind == 4:
-		w.isolateRack(victim.config.Self.Rack, duration, &member.host)
+		w.isolateRack(victim.config.Self.Rack, duration, &target.host)
 	case kind == 5:
 		w.restartTrackers(false)
+	case kind == 6:
+		target.diskState = consensuspb.DiskState_DISK_STATE_UNVERIFIED // a reboot
+		target.startProcess()
+	case kind == 7 && !slices.ContainsFunc(w.trackers, func(each *tracker) bool { return each.member.Replica.HasLostDisk() }):
+		target.eraseDisk()
+		target.startProcess()
 	}
 }
 
@@ -168,8 +176,11 @@ func (w *world) isolateRack(rack string, duration time.Duration, others ...*host
 func (w *world) restartTrackers(losesDisks bool) {
 	for _, member := range w.trackers {
 		if losesDisks {
-			member.disk = trackerDisk{}
+			member.eraseDisk()
 		}
 		member.startProcess()
+	}
+	if losesDisks {
+		w.waitUntil("a recovery", func() bool { return w.commitRecord(record.ActionRecoverGroup, func(*edit) {}) })
 	}
 }

@@ -1,98 +1,85 @@
 package control
 
 import (
-	"fmt"
-	"log/slog"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/consensus/consensuspb"
+	"rackswarm/internal/core/consensus/consensustest"
 	"rackswarm/internal/format/record"
 )
 
 type tracker struct {
 	host
 
-	world         *world
-	address       string
-	replica       *consensus.Replica
-	newest        *record.Record
-	acceptorState *consensuspb.AcceptorState
-	disk          trackerDisk
+	world  *world
+	member consensustest.Member
+	// diskState is the most that the next process can tell about the log.
+	diskState consensuspb.DiskState
+	disk      trackerDisk
 	// runningSince is the start of the process, or the end of its last pause.
 	runningSince, tickedAt time.Duration
 }
 
-// trackerDisk is what a restore or an empty disk changes.
+// trackerDisk is what a tracker has besides its log.
 type trackerDisk struct {
-	state    rollout.State
+	state    rollout.State // the last one from which it has sent assignments
 	sessions map[*server]session
 }
 
-// GetNewest, Accept and DetectFork implement consensus.Ledger.
-func (t *tracker) GetNewest() *record.Record { return t.newest }
-
-func (t *tracker) DetectFork(*record.Record) error { return nil }
-
-func (t *tracker) Accept(envelope []byte) (bool, error) {
-	t.newest = record.SelectNewer(t.newest, t.world.records[string(envelope)])
-	t.world.committed = record.SelectNewer(t.world.committed, t.newest)
-	return true, nil
+func (w *world) addTracker(address string) {
+	added := &tracker{world: w}
+	added.member = consensustest.Member{Address: address, MaxWriteTime: 5 * time.Millisecond, Environment: consensustest.Environment{
+		GetTime: added.readClock, Records: w.records, Random: w.random,
+		Schedule: func(delay time.Duration, run func()) { w.scheduleOn(&added.host, delay, run) },
+		SendPacket: func(address string, deliver func(*consensustest.Member)) {
+			receiver := w.trackers[slices.IndexFunc(w.trackers, func(other *tracker) bool { return other.member.Address == address })]
+			w.sendPacket(&added.host, &receiver.host, func() { deliver(&receiver.member) })
+		},
+		OnRecord: func(committed *record.Record) { w.committed = record.SelectNewer(w.committed, committed) },
+	}}
+	w.trackers = append(w.trackers, added)
+	added.startProcess()
 }
 
 func (t *tracker) readClock() time.Time { return time.Unix(1e9, 0).Add(t.world.now) }
 
-func (w *world) findTracker(address string) *tracker {
-	return w.trackers[slices.IndexFunc(w.trackers, func(member *tracker) bool { return member.address == address })]
+// eraseDisk takes effect at the next start.
+func (t *tracker) eraseDisk() {
+	t.disk, t.member.Disk, t.diskState = trackerDisk{}, consensustest.Disk{}, consensuspb.DiskState_DISK_STATE_LOST
 }
 
 // startProcess ends any earlier process.
 func (t *tracker) startProcess() {
 	w, stored := t.world, t.disk.sessions
-	t.isDown, t.pausedUntil, t.startCount, t.newest, t.disk.sessions = false, 0, t.startCount+1, w.committed, map[*server]session{}
-	t.runningSince, t.tickedAt = w.now, w.now
+	t.isDown, t.pausedUntil, t.startCount, t.disk.sessions = false, 0, t.startCount+1, map[*server]session{}
+	t.runningSince, t.tickedAt, t.member.Newest = w.now, w.now, w.committed // The servers supply the record.
 	for source, last := range stored {
 		t.disk.sessions[source] = session{report: last.report, hasDeparted: last.hasDeparted}
 	}
-	t.replica = consensus.NewReplica(consensus.Config{
-		Ledger: t, AcceptorState: t.acceptorState, ControllerState: t.disk.state, ProbeDisk: func() {},
-		VerifyRecord:   func(envelope []byte) (*record.Record, error) { return w.records[string(envelope)], nil },
-		CheckWitnesses: func(consensus.Resumption) error { return nil },
-		HasLostDisk:    func() bool { return false },
-		StoreAcceptorState: func(state *consensuspb.AcceptorState) error {
-			t.acceptorState = state
-			return nil
-		},
-		SendMessage: func(address string, message *consensuspb.Message) {
-			receiver := w.findTracker(address)
-			w.sendPacket(&t.host, &receiver.host, func() { receiver.replica.HandleMessage(receiver.readClock(), message) })
-		},
-		Token: fmt.Append(nil, t.address, t.startCount), Random: w.random, Logger: slog.New(slog.DiscardHandler),
-	}, t.readClock())
-	w.repeatOn(&t.host, consensus.TickInterval-5*time.Millisecond+w.drawDuration(10*time.Millisecond), t.runTick)
-	w.repeatOn(&t.host, 2*consensus.TickInterval, t.pollMembers)
+	t.member.Start(t.diskState)
+	t.diskState = consensuspb.DiskState_DISK_STATE_INTACT
+	t.member.Apply(func(now time.Time) {
+		t.member.Replica.AddOwnAddress(now, t.member.Address)
+		t.member.Replica.SetNodes(now, consensus.Nodes{AreCollected: true})
+	})
+	w.repeatOn(&t.host, consensus.TickInterval, t.runController)
 }
 
-func (t *tracker) runTick() {
+func (t *tracker) runController() {
 	if t.world.now-t.tickedAt > 3*time.Second {
 		t.runningSince = t.world.now
 	}
 	t.tickedAt = t.world.now
-	t.replica.Tick(t.readClock())
-	if write := t.replica.StartWrite(); write != nil {
-		t.replica.FinishWrite(t.readClock(), write())
-	}
-	view := t.replica.GetControllerView()
+	view := t.member.Replica.GetControllerView()
 	if !view.LeaderSince.IsZero() {
 		listeningTime := min(t.readClock().Sub(view.LeaderSince), t.world.now-t.runningSince)
 		input := t.buildInput(view.Newest.GetState(), listeningTime)
 		if entry := view.Log.NewEntry(input, uint64(t.readClock().UnixMicro())); entry != nil {
 			t.world.checkDecision(view.Log.State, view.Log.ApplyEntry(entry).State, input)
-			t.replica.ProposeControllerEntry(t.readClock(), view, entry)
+			t.member.Apply(func(now time.Time) { t.member.Replica.ProposeControllerEntry(now, entry) })
 		}
 	}
 	if view.IsCurrent && view.Log.State.Version != t.disk.state.Version {
@@ -106,16 +93,6 @@ func (t *tracker) runTick() {
 
 // getCommittedView returns the state from which the tracker may send assignments, with its record. isCurrent is false without a leader.
 func (t *tracker) getCommittedView() (state rollout.State, newest *record.Record, isCurrent bool) {
-	view := t.replica.GetControllerView()
+	view := t.member.Replica.GetControllerView()
 	return t.disk.state, view.Newest, view.IsCurrent && t.disk.state.Version == view.Log.State.Version
-}
-
-func (t *tracker) pollMembers() {
-	for _, address := range t.replica.ListAddresses() {
-		callee, request, replica := t.world.findTracker(address), t.replica.NewPollRequest(address), t.replica
-		t.world.sendPacket(&t.host, &callee.host, func() {
-			status := proto.CloneOf(callee.replica.HandlePoll(callee.readClock(), request))
-			t.world.sendPacket(&callee.host, &t.host, func() { replica.HandleStatus(t.readClock(), address, status) })
-		})
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/core/activation/rollout"
+	"rackswarm/internal/core/consensus/consensustest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -30,7 +31,7 @@ type world struct {
 
 	trackers []*tracker
 	servers  []*server
-	records  map[string]*record.Record // by envelope
+	records  consensustest.Records
 	// committed is the newest record that any ledger has stored.
 	committed *record.Record
 	defects   map[string]defect // by release name
@@ -63,10 +64,9 @@ func newWorld(t *testing.T, seed uint64, configure func(*agentstate.Config), rac
 func newWorldWithoutRelease(t *testing.T, seed uint64, configure func(*agentstate.Config), rackSizes ...int) *world {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand.
-	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record.Record{}, defects: map[string]defect{}, history: newHistory()}
+	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), records: consensustest.Records{}, defects: map[string]defect{}, history: newHistory()}
 	for index := range 3 {
-		w.trackers = append(w.trackers, &tracker{world: w, address: fmt.Sprintf("tracker-%d:7070", index)})
-		w.trackers[index].startProcess()
+		w.addTracker(fmt.Sprintf("tracker-%d:7070", index))
 	}
 	for rackIndex, size := range rackSizes {
 		for index := range size {
@@ -159,8 +159,8 @@ func (w *world) runFor(duration time.Duration) {
 
 // getController returns the newest state that a running tracker has.
 func (w *world) getController() (state rollout.State) {
-	for _, member := range w.trackers {
-		if own := member.replica.GetControllerView().Log.State; !member.isDown && own.Version > state.Version {
+	for _, each := range w.trackers {
+		if own := each.member.Replica.GetControllerView().Log.State; !each.isDown && own.Version > state.Version {
 			state = own
 		}
 	}

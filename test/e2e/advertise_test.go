@@ -166,11 +166,9 @@ func TestSiteThatOnlyDialsOutSuppliesAnother(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1, "--advertise", ReserveAddress(t))
 	source := publishEverywhere(t, fleet, "v1", 1)
+	fleet.startSpareVoter()
 	fleet.Origins[0].Stop()
-	fleet.StartAgent("fra", "r1")
-	WaitUntil(t, "the second server has a release", func() bool {
-		_, err := os.Stat(filepath.Join(fleet.Agents[1].DataDirectory, "current"))
-		return err == nil
-	})
-	fleet.RequireActive(source)
+	second := fleet.StartAgent("fra", "r1")
+	WaitUntil(t, "the second server has a release", func() bool { return hasCurrentSymlink(second) })
+	second.RequireActive(source)
 }

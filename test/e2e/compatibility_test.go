@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,6 +68,9 @@ func checkFixture(t *testing.T, archive string) {
 	agent.RequireActive(WriteRelease(t, 2, fixtureReleaseSize))
 	fleet.MustRun("rollback", "v1", "--wait")
 	agent.RequireActive(first)
+	if strings.HasSuffix(archive, "v1.tar.gz") { // It has no origin among its voters yet.
+		fleet.startSpareVoter()
+	}
 	agent.Stop()
 
 	fleet.StartOrigin("ams")

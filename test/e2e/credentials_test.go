@@ -11,10 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/agent"
+	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 )
@@ -130,14 +131,14 @@ func TestKeyRotationRecoversFromHighestSequenceNumber(t *testing.T) {
 	channel.Active.Position = state.Position
 	highest, err := record.Sign(stolen, state)
 	require.NoError(t, err)
-	// The group commits no such record, but a tracker takes it from a poll with node credentials.
+	// The group commits no such record, but a node takes it by gossip with node credentials.
 	node, err := credentials.Load(fleet.NodeCredentials)
 	require.NoError(t, err)
 	nodeDialer := transport.NewDialer(node, transport.Options{})
 	defer nodeDialer.Close()
 	submitHighest := func(dialer *transport.Dialer) error {
-		request := &consensuspb.PollRequest{Envelope: highest.Envelope}
-		return dialer.Call(t.Context(), fleet.Trackers[0].Address, trackerpb.PathPoll, request, &consensuspb.Status{}, trackerpb.MaxMessageSize)
+		request := &agentpb.GossipRequest{Envelope: highest.Envelope}
+		return dialer.Call(t.Context(), fleet.Agents[0].Address, agent.GossipPath, request, &agentpb.GossipResponse{}, trackerpb.MaxMessageSize)
 	}
 	require.NoError(t, submitHighest(nodeDialer))
 	fleet.WaitUntilServers("runs the unauthorized release", func(server ServerStatus) bool { return server.ActiveRelease == "unauthorized" })

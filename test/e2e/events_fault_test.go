@@ -12,10 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/events"
-	"rackswarm/internal/format/trackerpb"
 )
 
-func TestEventsHaveAGapAfterTheRestoreOfATracker(t *testing.T) {
+func TestEventsOutlastTheRestoreOfASoleTracker(t *testing.T) {
 	t.Parallel()
 	fleet, backup := StartFleet(t, 1), filepath.Join(CreateDirectory(t), "backup")
 	tracker := fleet.Trackers[0]
@@ -25,53 +24,14 @@ func TestEventsHaveAGapAfterTheRestoreOfATracker(t *testing.T) {
 	CopyTree(t, tracker.DataDirectory, backup)
 	tracker.Start()
 	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
-	require.NotContains(t, summarizeEvents(fleet.waitForEvent("rollout_succeeded v2")), "gap")
+	expected := fleet.waitForEvent("rollout_succeeded v2")
+	require.NotContains(t, summarizeEvents(expected), "gap")
 
 	tracker.Stop()
 	tracker.EraseDataDirectory()
 	CopyTree(t, backup, tracker.DataDirectory)
 	tracker.Start()
-	require.Contains(t, summarizeEvents(fleet.waitForEvent("publish v2")), "gap")
-}
-
-// waitForCheckpoint returns once node has stored the checkpoint of event, or a later one.
-func waitForCheckpoint(t *testing.T, node *Node, event *events.Event) {
-	t.Helper()
-	WaitUntil(t, "the node has stored the checkpoint", func() bool {
-		var file trackerpb.PeerFile
-		require.NoError(t, trackerpb.ReadFile(filepath.Join(node.DataDirectory, "state", "peers.pb"), &file))
-		return file.GetEventCheckpoint() >= event.RecordedAt.UnixMicro()
-	})
-}
-
-func TestGapFollowsARestoreThatLosesNoCommand(t *testing.T) {
-	t.Parallel()
-	fleet, directory := StartFleet(t, 1), CreateDirectory(t)
-	tracker := fleet.Trackers[0]
-	restoreTracker := func(name string) {
-		tracker.EraseDataDirectory()
-		CopyTree(t, filepath.Join(directory, name), tracker.DataDirectory)
-		tracker.Start()
-	}
-	publishSequence(t, fleet, 1, 1, smallSize, "--wait")
-	listed := fleet.waitForEvent("rollout_succeeded v1")
-	waitForCheckpoint(t, fleet.Agents[0], listed[len(listed)-1])
-	tracker.Stop()
-	CopyTree(t, tracker.DataDirectory, filepath.Join(directory, "backup"))
-	restoreTracker("backup")
-
-	failing := fleet.StartAgent("ams", "r2", "--activation-hook", "false")
-	listed = fleet.waitForEvent("server_failed v1 agent-2")
-	require.NotContains(t, summarizeEvents(listed), "gap", "the backup had every event")
-	waitForCheckpoint(t, fleet.Agents[0], listed[len(listed)-1])
-	tracker.Stop()
-	for _, node := range []*Node{failing, fleet.Agents[0], fleet.Origins[0]} {
-		node.Stop()
-	}
-	fleet.Agents[0].Start()
-	fleet.Origins[0].Start()
-	restoreTracker("backup")
-	require.NotContains(t, summarizeEvents(fleet.waitForEvent("gap")), "server_failed v1 agent-2")
+	require.Equal(t, expected, fleet.waitForEvent("rollout_succeeded v2"))
 }
 
 func TestEventsFollowWaitsForATrackerAndPrintsOnlyEvents(t *testing.T) {
@@ -112,7 +72,6 @@ func TestEventsFollowWaitsForATrackerThatHasTheLastEvent(t *testing.T) {
 	fleet.waitForLeadingTracker()
 	fleet.MustRun("pause")
 	followed := append([]string{"publish v2"}, summarizeEvents(waitForEventLine(t, &follower.stdout, "pause"))...)
-	followed = removeOptionalSummary(removeOptionalSummary(followed, "publish v2", votersSummary), "pause", votersSummary)
 	require.Equal(t, []string{"pause"}, followed[1:])
 }
 

@@ -39,9 +39,8 @@ func (f *Fleet) appendEvents(path, summary string) (printed []*events.Event) {
 	return printed
 }
 
-func TestResumedFollowerSkipsARolloutEventThatIsDerivedAgain(t *testing.T) {
+func TestFollowerResumesOnAnEmptiedTracker(t *testing.T) {
 	t.Parallel()
-	// An emptied tracker records the pause before the rollout's events, which had preceded it.
 	for name, isPausePrinted := range map[string]bool{"after the pause": true, "before the pause": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -58,7 +57,7 @@ func TestResumedFollowerSkipsARolloutEventThatIsDerivedAgain(t *testing.T) {
 			fleet.MustRun("resume")
 
 			actual := fleet.appendEvents(path, "resume")
-			require.Subset(t, summarizeEvents(actual), []string{"pause", "gap"})
+			require.Subset(t, summarizeEvents(actual), []string{"rollout_succeeded v1", "pause"})
 			ids := listEventIDs(actual)
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(ids))), len(ids), "%q", summarizeEvents(actual))
 		})

@@ -15,16 +15,9 @@ import (
 	"rackswarm/internal/format/credentials"
 )
 
-// votersSummary is the summary of the record that completes a change of voters.
-const votersSummary = "replace-voters"
-
 // summarizeEvents returns the action or the type of each event, with its release and its nodes.
 func summarizeEvents(listed []*events.Event) (summaries []string) {
 	for _, event := range listed {
-		if event.Detail == events.DetailVotersReplaced {
-			summaries = append(summaries, votersSummary)
-			continue
-		}
 		text := cmp.Or(string(event.Action), string(event.Type)) + " " + event.Release + " " + strings.Join(event.NodeNames, ",")
 		summaries = append(summaries, strings.Join(strings.Fields(text), " "))
 	}
@@ -117,9 +110,16 @@ func TestEventsListRolloutsAndTheGapAfterTheLossOfEveryLog(t *testing.T) {
 	}, summarizeEvents(second))
 	require.Equal(t, `activation hook failed for release "v2": exit status 1`, second[4].Detail)
 
-	fleet.Trackers[0].Kill()
+	nodes := slices.Concat(fleet.Trackers, fleet.Origins, fleet.Agents)
+	for _, node := range nodes {
+		node.Kill()
+		RemoveTree(t, filepath.Join(node.DataDirectory, "state", "log"))
+	}
 	fleet.Trackers[0].EraseDataDirectory()
-	fleet.Trackers[0].Start()
+	for _, node := range nodes {
+		node.Start()
+	}
+	fleet.MustRun("trackers", "recover")
 	require.Subset(t, listEventIDs(fleet.waitForEvent("publish v1")), []string{first[1].ID, second[0].ID})
 	fleet.waitForEvent("gap")
 }
@@ -134,7 +134,7 @@ func TestChangeOfVotersHasOneEvent(t *testing.T) {
 	fleet.MustRun("resume")
 	fleet.MustRun("cordon", "agent-1")
 	fleet.MustRun("uncordon", "agent-1")
-	expected := []string{"form-group", "pause", "resume", votersSummary, "cordon agent-1", "uncordon agent-1"}
+	expected := []string{"form-group", "pause", "resume", "cordon agent-1", "uncordon agent-1"}
 	require.Equal(t, expected, summarizeEvents(fleet.waitForEvent("uncordon agent-1")))
 }
 
@@ -220,9 +220,6 @@ func followAcrossLeaderLoss(t *testing.T, awaitsAnswer bool) {
 	actual := summarizeEvents(followed)
 	if !awaitsAnswer { // Without its tracker's answer, the command commits a second record.
 		actual = removeOptionalSummary(actual, "deploy v2", "confirm")
-	}
-	for _, command := range []string{"publish v1", "deploy v2", "pause"} { // Which one changes the voters depends on when each tracker has reached a node.
-		actual = removeOptionalSummary(actual, command, votersSummary)
 	}
 	require.Equal(t, []string{
 		"form-group", "publish v1", "rollout_started v1", "rollout_succeeded v1",

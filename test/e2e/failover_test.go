@@ -2,12 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -61,8 +61,9 @@ func TestServerThatLeftTheChannelKeepsTheLastCopyForTheOrigin(t *testing.T) {
 	fleet.Origins[0].EraseDataDirectory()
 	remaining := fleet.StartAgent("ams", "r1")
 	WaitUntil(t, "only the new server is in the channel", func() bool {
-		status := fleet.MustRun("status", "--json", "--channel", "default").Stdout
-		return strings.Contains(status, remaining.Name) && !strings.Contains(status, holder.Name)
+		var status Status
+		require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("status", "--json", "--channel", "default").Stdout), &status))
+		return len(status.Servers) == 1 && status.Servers[0].Name == remaining.Name
 	})
 	fleet.Origins[0].Start()
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")

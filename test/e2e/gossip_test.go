@@ -43,7 +43,7 @@ func TestRolloutStartsFromOneServerWithoutTrackerAndOrigin(t *testing.T) {
 		agent.Start()
 	}
 	for _, agent := range others {
-		agent.WaitForStderr("have not answered: origin-1, agent-1")
+		agent.WaitForStderr("not activating until caught up")
 	}
 	holder.Start()
 	for _, agent := range others {
@@ -59,7 +59,7 @@ func TestEmptyServerRejoinsWithoutTracker(t *testing.T) {
 	source := WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	fleet.Trackers[0].Kill()
-	agent := fleet.Agents[0]
+	agent := fleet.Agents[1] // The first is a voter.
 	agent.Kill()
 	agent.EraseDataDirectory()
 	agent.Start()

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -84,6 +85,7 @@ func TestNewOriginWaitsForAServerThatIsLoadingItsManifests(t *testing.T) {
 	publishSequence(t, fleet, 1, 2, smallSize, "--wait")
 	origin.Stop()
 	origin.EraseDataDirectory()
+	fleet.startSpareVoter()
 	agent.Stop()
 	paths, err := filepath.Glob(filepath.Join(agent.DataDirectory, "manifests", "*"))
 	require.NoError(t, err)
@@ -107,7 +109,7 @@ func TestNewOriginWaitsForAServerThatIsLoadingItsManifests(t *testing.T) {
 	require.False(t, isReady, "a starting server holds releases that the origin lacks")
 
 	agent.Kill()
-	fleet.WaitUntilServers("is unreachable", func(server ServerStatus) bool { return server.State == "unreachable" })
+	fleet.waitForServer(agent, "unreachable", "")
 	fleet.MustRun("remove-node", agent.Name)
 	WaitUntil(t, "the origin is ready", func() bool {
 		status, _ := fetchPage(t, metricsAddress, "/readyz")
@@ -153,6 +155,22 @@ func requireReadinessWithoutFirstRelease(t *testing.T, fleet *Fleet, erasedPath 
 	})
 }
 
+// startSpareVoter starts a server of another channel, and returns once it has filled a vacancy in the tracker group.
+func (f *Fleet) startSpareVoter() {
+	spare := &Node{Name: "spare", tb: f.tb}
+	spare.Args = append(f.listTrackerArgs(), "--node-name", spare.Name, "--site", "ams", "--rack", "spare", "--channel", "spare")
+	spare.Args = append([]string{"agent", "--listen", ReserveAddress(f.tb), "--data-dir", filepath.Join(f.directory, spare.Name), "--credentials", f.NodeCredentials}, spare.Args...)
+	spare.Start()
+	f.waitUntilVoting(spare)
+}
+
+func (f *Fleet) waitUntilVoting(node *Node) {
+	WaitUntil(f.tb, node.Name+" votes", func() bool {
+		return regexp.MustCompile(`follower .*\(` + node.Name + `\)`).MatchString(f.MustRun("trackers").Stdout)
+	})
+	f.MustRun("resume") // It returns after the change of members.
+}
+
 func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {
 	t.Parallel()
 	fleet, model := StartFleet(t, 1, "--scrub-rate", "0", "--advertise", ReserveAddress(t)), GenerateBytes(1, largeSize)
@@ -160,6 +178,7 @@ func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {
 	fleet.WaitUntilRegistered()
 	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
 	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
+	fleet.startSpareVoter()
 	fleet.Origins[0].Stop()
 	waitForLossOfFirstRelease(t, fleet, 2)
 	disk.flipBit(model[len(model)-32:])
@@ -172,6 +191,7 @@ func TestRollbackToAnIntactCopyThatCannotBeDialledNeedsNoOrigin(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1, "--advertise", ReserveAddress(t))
 	publishSequence(t, fleet, 1, 2, smallSize, "--wait")
+	fleet.startSpareVoter()
 	fleet.Origins[0].Stop()
 	waitForLossOfFirstRelease(t, fleet, 2)
 	fleet.MustRun("rollback", "v1", "--wait")

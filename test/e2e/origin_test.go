@@ -131,6 +131,8 @@ func TestOriginMigratesEveryReleaseTree(t *testing.T) {
 	origin := fleet.StartOrigin("ams")
 	// The new server has the name of the fixture's, and none of its data.
 	fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("resume") // The first version had no tracker group, which must confirm a switch.
 	fleet.WaitUntilServers("has activated v2", func(server ServerStatus) bool { return server.State == "active" })
 	fleet.MustRun("rollback", "v1", "--wait")
 	fleet.RequireActive(WriteRelease(t, 1, fixtureReleaseSize))

@@ -234,6 +234,7 @@ func TestPublishAfterOriginAndTrackerLoseState(t *testing.T) {
 			for _, node := range nodes {
 				node.Start()
 			}
+			fleet.MustRun("trackers", "recover")
 			next := WriteRelease(t, 4, smallSize)
 			fleet.MustRun("publish", next, "--name", "v4", "--wait")
 			fleet.RequireActive(next)

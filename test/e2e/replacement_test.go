@@ -62,7 +62,7 @@ func TestOnlyATrackerMajorityConfirmsADeployment(t *testing.T) {
 	t.Parallel()
 	fleet := NewFleet(t)
 	fleet.StartTracker()
-	stopped := fleet.StartTracker()
+	stopped := []*Node{fleet.StartTracker(), fleet.StartTracker()}
 	fleet.StartOrigin("ams")
 	fleet.StartAgent("ams", "r1")
 	fleet.WaitUntilRegistered()
@@ -72,7 +72,9 @@ func TestOnlyATrackerMajorityConfirmsADeployment(t *testing.T) {
 	WaitUntil(t, "a new fleet confirms the deployment", isConfirmed)
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
 	WaitUntil(t, "the group confirms the deployment", isConfirmed)
-	stopped.Stop()
+	for _, tracker := range stopped {
+		tracker.Stop()
+	}
 	require.False(t, isConfirmed())
 }
 
@@ -80,14 +82,16 @@ func TestRemoveChannelListsSubscribersAfterItsWaitForAMajority(t *testing.T) {
 	t.Parallel()
 	fleet := NewFleet(t)
 	fleet.StartTracker()
-	stopped := fleet.StartTracker()
+	stopped := []*Node{fleet.StartTracker(), fleet.StartTracker()}
 	fleet.StartOrigin("ams")
 	fleet.WaitUntilRegistered()
 	for _, tracker := range fleet.Trackers { // A discovery waits only 2 s for a tracker that does not listen.
 		tracker.WaitForStderr("tracker started")
 	}
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--channel", "asr")
-	stopped.Stop()
+	for _, tracker := range stopped {
+		tracker.Stop()
+	}
 	WaitUntil(t, "the other tracker knows that it cannot commit", func() bool { return strings.Contains(fleet.Run("releases").Stderr, "may be stale") })
 	removal := fleet.StartCommand("remove-channel", "asr")
 	fleet.StartAgent("ams", "r1", "--channel", "asr")
@@ -95,6 +99,6 @@ func TestRemoveChannelListsSubscribersAfterItsWaitForAMajority(t *testing.T) {
 		var status struct{ Servers []struct{ Channels []string } }
 		return json.Unmarshal([]byte(fleet.Run("status", "--channel", "asr", "--json").Stdout), &status) == nil && len(status.Servers) == 1 && len(status.Servers[0].Channels) == 1
 	})
-	stopped.Start()
+	stopped[0].Start()
 	require.Equal(t, 1, removal.Wait().ExitCode)
 }

@@ -19,9 +19,11 @@ func TestRestartRepeatsNoHookThatAReplacedRollbackHasWithdrawn(t *testing.T) {
 	fleet.publishRelease("v3", "--wait", "--max-unavailable", "1")
 	hookCount := len(fleet.log.readLines())
 	holders := []*Node{fleet.Origins[0], fleet.Agents[1], fleet.Agents[2]}
-	for _, holder := range holders {
+	for _, holder := range holders[1:] {
 		holder.Stop()
 	}
+	fleet.startSpareVoter()
+	holders[0].Stop()
 	agent.Start()
 	fleet.waitForServer(agent, "downloading", "no reachable")
 	fleet.log.waitForLineCount(t, hookCount+1)

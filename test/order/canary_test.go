@@ -1,14 +1,10 @@
 package order
 
 import (
-	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/e2e"
 )
 
 func TestEmptiedCanaryWaitsForAnAbsentHolderOfItsRelease(t *testing.T) {
@@ -33,6 +29,7 @@ func TestEmptiedCanaryWhoseReleaseIsLostActivatesTheActiveOne(t *testing.T) {
 	f.publish(0, "v3", "--stage", "--wait").RequireSuccess(t)
 	killNodes(slices.Concat(f.origins, f.agents)...)
 	rebuildNodes(slices.Concat(f.origins, f.agents)...)
+	f.recoverGroup()
 	f.publish(0, "v1").RequireSuccess(t)
 	f.waitUntilActive("v1", f.agents...)
 }
@@ -51,10 +48,6 @@ func TestFailureOfAnAbsentCanaryOutlastsTheReplacementOfTheTracker(t *testing.T)
 	startNodes(added)
 	added.WaitForStderr("caught up")
 	f.runCommand(0, "trackers", "add", added.address, "--tracker", replaced.address).RequireSuccess(t)
-	e2e.WaitUntil(t, "the new member has stored the canary's failure", func() bool {
-		stored, _ := os.ReadFile(f.getPath(added.name, "controller.pb"))
-		return strings.Contains(string(stored), canary.name)
-	})
 	f.waitForMembers(replaced, added)
 	f.trackers = []*node{added}
 	f.waitForStatus("3 staged, 1 unreachable") // The removal is refused until the servers report to the new member.

@@ -97,6 +97,7 @@ func TestEmptiedTrackerDoesNotFollowAStrayNode(t *testing.T) {
 	require.Empty(t, production.agents[0].readActive())
 
 	startNodes(slices.Concat(production.origins, production.agents[1:])...)
+	production.recoverGroup()
 	production.requireFinal("v1")
 	staging.requireFinal("untested")
 }
@@ -113,6 +114,7 @@ func TestEmptiedTrackerDoesNotFollowARunningFleetWhoseNodesAllListIt(t *testing.
 	require.Empty(t, production.agents[0].readActive())
 
 	startNodes(slices.Concat(production.origins, production.agents[1:])...)
+	production.recoverGroup()
 	production.requireFinal("v1")
 	staging.requireFinal("untested")
 }

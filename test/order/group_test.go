@@ -103,13 +103,12 @@ func TestMemberWithALostDiskDoesNotVoteAwayARecord(t *testing.T) {
 		loseDisk()
 
 		startNodes(lost, stale, f.agents[2])
-		requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "have not answered: origin-0, agent-0, agent-1")
-		startNodes(f.origins[0], f.agents[0], f.agents[1])
+		requireRefused(t, f.runCommand(0, "pause"), "waits for "+holder.address)
+		startNodes(holder)
 		require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "pause").RequireSuccess(t).Stdout).siteLink)
 	})
 }
 
-// The record is on every tracker and one origin. Later, the only intact copy is on one tracker.
 func TestRecordOnNoServerSurvivesALostDisk(t *testing.T) {
 	t.Parallel()
 	runWithEachDiskLoss(t, func(t *testing.T, f *fleet, loseDisk func()) {
@@ -119,21 +118,24 @@ func TestRecordOnNoServerSurvivesALostDisk(t *testing.T) {
 		killNodes(slices.Concat(f.trackers, f.origins)...)
 		loseDisk()
 
-		startNodes(slices.Concat(f.origins, f.agents, f.trackers[1:])...)
+		startNodes(slices.Concat(f.origins, f.agents, f.trackers)...)
 		require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "pause").RequireSuccess(t).Stdout).siteLink)
 	})
 }
 
-func TestGroupResumesFromTheServersAfterLosingEveryDisk(t *testing.T) {
+func TestGroupRecoversFromTheServersAfterLosingEveryDisk(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, threeTrackers)
 	f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+	f.agents[0].WaitForStderr("action=limit")
 	killNodes(slices.Concat(f.trackers, f.origins)...)
 	for _, tracker := range f.trackers {
 		tracker.eraseDisk()
 	}
 	f.origins[0].eraseDisk()
 	startNodes(slices.Concat(f.trackers, f.origins)...)
+	requireRefused(t, f.runCommand(0, "resume"), "trackers recover")
+	f.recoverGroup()
 	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "resume").RequireSuccess(t).Stdout).siteLink)
 	f.runCommand(0, "publish", e2e.WriteRelease(t, 1, 100), "--name", "v1").RequireFailure(t, 1, "different content")
 }
@@ -147,19 +149,15 @@ func TestTrackerExitsWhenItsDirectoryIsEmptied(t *testing.T) {
 	f.requireFinal("v1")
 }
 
-func TestTwoTrackersAreBothNeeded(t *testing.T) {
+func TestOriginCompletesAGroupOfTwoTrackers(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, layout{siteCount: 2, trackerCount: 2, originCount: 1, agentsPerSite: 1})
-	require.Contains(t, f.runCommand(0, "status").RequireSuccess(t).Stdout, "both are needed")
+	voters, _ := f.waitForVoters(1)
+	require.Equal(t, f.origins, voters)
 	killNodes(append(f.agents, f.trackers[1])...)
-	requireUnconfirmed(t, f.runCommand(0, "pause"), f.trackers[1].address)
-	require.Contains(t, f.runCommand(0, "status").RequireSuccess(t).Stdout, "no majority")
-
-	f.trackers[1].eraseDisk()
-	startNodes(f.trackers[1]) // the other one has kept running, so no server is needed
-	f.waitForMembers(f.trackers...)
-	startNodes(f.agents[0])
 	f.runCommand(0, "pause").RequireSuccess(t)
+	rebuildNodes(f.trackers[1])
+	f.waitForMembers(f.trackers...)
 }
 
 func TestFleetWithoutServersAcceptsCommands(t *testing.T) {

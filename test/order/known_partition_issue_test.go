@@ -1,11 +1,9 @@
 package order
 
 import (
-	"strings"
 	"testing"
 
 	"rackswarm/internal/service/trackerclient"
-	"rackswarm/test/e2e"
 	"rackswarm/test/knownissue"
 )
 
@@ -21,17 +19,4 @@ func TestTrackerThatMissedARotationRefusesTheReplacedKey(t *testing.T) {
 	site := startIsolatedSite(t)
 	_, err := trackerclient.NewClient([]string{site.tracker.address}, site.dialer).GetHead(t.Context())
 	knownissue.ExpectFailure(t, "a tracker that is cut off answers a revoked key", err == nil)
-}
-
-func TestEmptiedTrackerResumesWithoutAnOriginAndOneServer(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, oneSite)
-	killNodes(f.origins[0], f.agents[0], f.trackers[0])
-	rebuildNodes(f.trackers...)
-	var result e2e.Result
-	e2e.WaitUntil(t, "the tracker accepts a command, or waits for only the stopped nodes", func() bool {
-		result = f.runCommand(0, "resume")
-		return result.ExitCode == 0 || strings.Contains(result.Stderr, "have not answered: origin-0, agent-0;")
-	})
-	knownissue.ExpectFailure(t, "an emptied tracker refuses commands until the missing nodes return, or until a recovery", result.ExitCode != 0)
 }

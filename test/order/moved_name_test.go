@@ -69,17 +69,18 @@ func TestTrackerWhoseNameMovesBackConfirmsNothingBesideItsReplacement(t *testing
 	f.replaceTracker(0)
 	moveTo(f.trackers[0].address)
 	f.trackers[0].address = name
-	f.waitForMembers(f.trackers...)
-	for _, away := range f.agents[1:] { // They could confirm commands for the replacement.
+	f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+	voters, _ := f.waitForVoters(2)
+	for _, away := range voters {
 		away.SendSignal(syscall.SIGSTOP)
 	}
 	moveTo(originalAddress)
 	original.SendSignal(syscall.SIGCONT)
-	f.waitForStatus("have not answered: agent-1, agent-2;")
-	requireRefused(t, f.runCommand(0, "pause"))
+	requireUnconfirmed(t, f.runCommand(0, "pause"))
 
-	for _, away := range f.agents[1:] {
+	for _, away := range voters {
 		away.SendSignal(syscall.SIGCONT)
 	}
 	f.requireFinal("v1")
+	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "limit").Stdout).siteLink)
 }

@@ -183,7 +183,7 @@ func TestConcurrentCommandsAllHoldWithoutAnOrigin(t *testing.T) {
 	}
 }
 
-func TestRestoredTrackersRefuseCommandsUntilServersAnswer(t *testing.T) {
+func TestRestoredTrackerAndOriginRefuseCommandsUntilARecovery(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
 	restored := slices.Concat(f.trackers, f.origins)
@@ -201,8 +201,9 @@ func TestRestoredTrackersRefuseCommandsUntilServersAnswer(t *testing.T) {
 	}
 	repeated := f.publish(0, "v2")
 	startNodes(f.agents...)
+	f.recoverGroup()
 	f.requireFinal("v3")
-	requireRefused(t, repeated, "have not answered: agent-0, agent-1, agent-2", "trackers recover")
+	requireRefused(t, repeated, "trackers recover")
 }
 
 func TestRollbackNeedsAHolder(t *testing.T) {
@@ -211,6 +212,7 @@ func TestRollbackNeedsAHolder(t *testing.T) {
 	f.publish(0, "v2", "--wait").RequireSuccess(t)
 	f.origins[0].Kill() // It would refill v1 from a server.
 	for _, erased := range slices.Concat(f.agents, f.origins) {
+		f.waitForVoters(2)
 		erased.Kill()
 		erased.eraseDisk()
 		startNodes(erased)
@@ -285,17 +287,18 @@ func TestActivateTakesEveryRepeatedSelector(t *testing.T) {
 	f.runCommand(0, "activate", "v2", "--percent", "1", "--percent", "100").RequireFailure(t, 2, "--percent is repeated")
 }
 
-func TestMinorityOfServersSaysWhyItDoesNotActivate(t *testing.T) {
+func TestEmptiedServerActivatesWithoutTheTrackerOnceTheOtherVotersRun(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 5})
+	f := startFleet(t, oneSite)
+	voters, others := f.waitForVoters(2)
 	for _, stopped := range f.listNodes() {
 		stopped.Stop()
 	}
-	f.agents[1].eraseDisk()
-	startNodes(f.agents[:2]...)
-	f.agents[0].WaitForStderr("only 1 of 5 servers have answered from an intact disk")
-	require.Empty(t, f.agents[1].readActive())
+	others[0].eraseDisk()
+	startNodes(append(others, voters[1])...)
+	others[0].WaitForStderr("not activating until caught up")
+	require.Empty(t, others[0].readActive())
 
-	startNodes(append(f.agents[2:4:4], f.origins...)...)
-	f.waitUntilActive("v1", f.agents[1])
+	startNodes(voters[0])
+	f.waitUntilActive("v1", others[0])
 }

@@ -1,11 +1,9 @@
 package order
 
 import (
-	"bytes"
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -20,12 +18,12 @@ func requireUnknown(t *testing.T, result e2e.Result, texts ...string) {
 	require.Contains(t, result.Stdout, `"outcome": "unknown"`)
 }
 
-func TestRecordOnTheSoleTrackerAloneHasAnUnknownOutcome(t *testing.T) {
+func TestSoleTrackerAloneConfirmsNoCommand(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
 	f.publish(0, "v2", "--wait").RequireSuccess(t)
 	killNodes(slices.Concat(f.origins, f.agents)...)
-	requireUnknown(t, f.runCommand(0, "limit", "--site-link", "1Gbit", "--json"), "no server or origin has stored it")
+	requireUnconfirmed(t, f.runCommand(0, "limit", "--site-link", "1Gbit"), "agent-0, origin-0 cannot be reached")
 
 	startNodes(f.origins[0], f.agents[0])
 	f.waitUntilReachable(f.agents[0])
@@ -40,13 +38,14 @@ func TestRecordThatATrackerAndMostServersLackSurvivesTheOtherTrackers(t *testing
 	absent, holders := []*node{f.trackers[2], f.agents[1], f.agents[2]}, append([]*node{f.agents[0]}, f.origins...)
 	killNodes(absent...)
 	f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+	f.agents[0].WaitForStderr("action=limit")
 	killNodes(slices.Concat(holders, f.trackers[:2])...)
 	rebuildNodes(f.trackers[:2]...)
 	startNodes(absent...)
-	f.waitForStatus("have not answered: origin-0, agent-0")
-	requireRefused(t, f.runCommand(0, "pause"), "nothing was changed")
+	requireRefused(t, f.runCommand(0, "pause"), "trackers recover")
 
 	startNodes(holders...)
+	f.recoverGroup()
 	f.requireFinal("v1")
 	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "limit").Stdout).siteLink)
 }
@@ -59,82 +58,6 @@ func TestChangeOfOwnerDoesNotInvalidateADisk(t *testing.T) {
 	require.NoError(t, exec.CommandContext(t.Context(), "chown", "-R", "--reference", f.directory, f.getPath(f.trackers[1].name)).Run())
 	startNodes(f.trackers[1:]...)
 	f.runCommand(0, "pause").RequireSuccess(t)
-}
-
-// blockAcceptorState puts a directory at the path of the tracker's ballot.pb, so that it
-// answers heartbeats but cannot accept the next record. restore needs the tracker stopped.
-func (n *node) blockAcceptorState() (restore func()) {
-	path := n.fleet.getPath(n.name, "ballot.pb")
-	e2e.WaitUntil(n.fleet.tb, "a directory has replaced "+path, func() bool {
-		_ = os.Rename(path, path+".saved") // The tracker may not have written it yet.
-		return os.Mkdir(path, 0o700) == nil
-	})
-	return func() {
-		require.NoError(n.fleet.tb, os.Remove(path))
-		_ = os.Rename(path+".saved", path)
-	}
-}
-
-// leavePendingRollback stops every tracker, and returns the only one that has accepted a rollback to v1.
-// An attempt fails only if an election or a write of the previous record coincides with it.
-func (f *fleet) leavePendingRollback() (leader *node) {
-	e2e.WaitUntil(f.tb, "the leader alone has accepted the rollback", func() bool {
-		leader = f.waitForMembers(f.trackers...)
-		restoreFirst, restoreSecond := f.trackers[(leader.site+1)%3].blockAcceptorState(), f.trackers[(leader.site+2)%3].blockAcceptorState()
-		result := f.runCommand(0, "rollback", "v1", "--json", "--tracker", leader.address)
-		result.RequireFailure(f.tb, 1)
-		killNodes(f.trackers...)
-		restoreFirst()
-		restoreSecond()
-		acceptorState, _ := os.ReadFile(f.getPath(leader.name, "ballot.pb"))
-		if !bytes.Contains(acceptorState, []byte("rollback")) {
-			startNodes(f.trackers...)
-			return false
-		}
-		require.Contains(f.tb, result.Stdout, `"outcome": "unknown"`)
-		return true
-	})
-	return leader
-}
-
-func TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome(t *testing.T) {
-	t.Parallel()
-	for expected, laterCommand := range map[string][]string{"v1": nil, "v2": {"activate", "v2"}} {
-		t.Run(expected, func(t *testing.T) {
-			t.Parallel()
-			f := startFleet(t, threeTrackers)
-			f.publish(0, "v2", "--wait").RequireSuccess(t)
-			holder := f.leavePendingRollback()
-			if laterCommand != nil {
-				others := slices.Delete(slices.Clone(f.trackers), holder.site, holder.site+1)
-				startNodes(others...)
-				f.runCommand(0, laterCommand...).RequireSuccess(t)
-				killNodes(others...)
-			}
-			startNodes(holder, f.trackers[(holder.site+1)%3]) // a majority that must include holder
-			f.requireFinal(expected)
-		})
-	}
-}
-
-func TestCommandThatReachesNoServerCausesNoFork(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, threeTrackers)
-	f.waitForMembers(f.trackers...)
-	killNodes(append(slices.Concat(f.agents, f.origins), f.trackers[2])...)
-	f.waitForStatus(f.trackers[2].address + " is unreachable")
-	e2e.WaitUntil(t, "neither tracker reaches a node", func() bool {
-		status := f.getStatus()
-		return !status.Origins[0].IsReady && !slices.ContainsFunc(status.Servers, func(server e2e.ServerStatus) bool { return server.State != "unreachable" })
-	})
-	requireUnknown(t, f.runCommand(0, "pause", "--json"))
-	killNodes(f.trackers[:2]...)
-	f.trackers[1].eraseDisk()
-	startNodes(slices.Concat(f.trackers[1:], f.origins, f.agents)...)
-	f.runCommand(0, "resume").RequireSuccess(t)
-	startNodes(f.trackers[0])
-	f.waitForMembers(f.trackers...)
-	require.NotContains(t, f.publish(0, "v2", "--wait").RequireSuccess(t).Stderr, "two histories")
 }
 
 func TestEveryCommandWithoutEffectWritesARecord(t *testing.T) {
@@ -200,24 +123,6 @@ func TestServerReportsItsHungDisk(t *testing.T) {
 	f.waitUntilActive("v2", f.agents...)
 }
 
-func TestEmptiedMemberDoesNotTakeTheFleetForOneWithoutServers(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, threeTrackers)
-	f.waitForMembers(f.trackers...) // Two may have formed the group without the third.
-	emptied := f.trackers[0]
-	killNodes(append(slices.Concat(f.agents, f.origins), emptied)...)
-	emptied.eraseDisk()
-	startNodes(emptied)
-	f.waitForMembers(f.trackers...)
-	requireUnknown(t, f.runCommand(0, "pause", "--json"), "no server or origin has stored it")
-
-	for _, tracker := range f.trackers {
-		tracker.Stop()
-	}
-	startNodes(f.trackers...)
-	requireRefused(t, f.runCommand(0, "pause"), "only 0 of 3 servers have answered")
-}
-
 func TestMemberLosesItsDiskJustAfterTheGroupForms(t *testing.T) {
 	t.Parallel()
 	for name, isThirdRestarted := range map[string]bool{"the third may not have joined": false, "the third has to catch up": true} {
@@ -234,8 +139,7 @@ func TestMemberLosesItsDiskJustAfterTheGroupForms(t *testing.T) {
 			killNodes(slices.Concat(restarted, peers)...)
 			f.trackers[0].eraseDisk()
 			startNodes(restarted...)
-			pause := f.runCommand(0, "pause")
-			requireUnconfirmed(t, pause)
+			f.runCommand(0, "pause").RequireSuccess(t)
 
 			startNodes(peers...)
 			f.waitUntilRegistered()
@@ -243,9 +147,7 @@ func TestMemberLosesItsDiskJustAfterTheGroupForms(t *testing.T) {
 			f.runCommand(0, "limit", "--rack-ingress", "300Mbit").RequireSuccess(t)
 			actual := f.runCommand(0, "limit").RequireSuccess(t).Stdout
 			require.Equal(t, limits{rackIngress: "300 Mbit/s", siteLink: "500 Mbit/s"}, parseLimits(actual))
-			if strings.Contains(pause.Stderr, "nothing was changed") {
-				require.NotContains(t, actual, "paused")
-			}
+			require.Contains(t, actual, "paused")
 		})
 	}
 }

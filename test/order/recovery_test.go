@@ -232,14 +232,12 @@ func TestCommandWithTheTrackersOfTwoHistoriesIsRefused(t *testing.T) {
 	f.replaceTracker(1)
 	restartWith(f.trackers, f.agents[1])
 	f.runCommand(1, "trackers", "recover").RequireSuccess(t)
-	f.agents[1].Kill()
 	startNodes(first, f.origins[0], f.agents[0])
 	f.waitForMembers(first)
 
 	f.trackers = append(f.trackers, first)
 	requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "two histories")
 	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
-	startNodes(f.agents[1])
 	f.requireFinal("v1")
 }
 

@@ -8,16 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRotationJustAfterMostServersHaveFrozenKeepsTheKey(t *testing.T) {
+func TestRotationJustAfterTheOtherVotersHaveFrozenKeepsTheKey(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
 	killNodes(f.origins...)
-	for _, agent := range f.agents[1:] {
+	for _, agent := range f.agents {
 		agent.SendSignal(syscall.SIGSTOP)
 	}
 	requireRefused(t, f.runCommand(0, "rotate-key"), "trackers recover --rotate-key")
 	f.runCommand(0, "status").RequireSuccess(t)
-	killNodes(f.agents[1:]...)
+	killNodes(f.agents...)
 }
 
 // The copy has the key that the operator is left with if a rotation takes effect, and its command fails or is killed.
@@ -27,12 +27,12 @@ func TestRepeatedRotationWithoutAQuorumLeavesAValidKey(t *testing.T) {
 	earlier := f.copyCredentials()
 	f.runCommand(0, "rotate-key").RequireSuccess(t)
 	killNodes(f.origins...)
-	for _, agent := range f.agents[1:] {
+	for _, agent := range f.agents {
 		agent.SendSignal(syscall.SIGSTOP)
 	}
 	f.runCommand(0, append([]string{"rotate-key"}, earlier...)...).RequireFailure(t, 1, "already require key generation 2")
 	f.runCommand(0, append([]string{"status"}, earlier...)...).RequireSuccess(t)
-	for _, agent := range f.agents[1:] {
+	for _, agent := range f.agents {
 		agent.SendSignal(syscall.SIGCONT)
 	}
 	startNodes(f.origins...)
@@ -65,20 +65,4 @@ func TestReplacedKeyCannotChangeASiteThatMissedTheRotation(t *testing.T) {
 	f.rotateKeyWithoutQuorum(earlier)
 	f.publish(0, "v3", earlier...).RequireSuccess(t)
 	f.waitUntilActive("v3", f.agents[2])
-}
-
-func TestRotationNamesTheNodesThatHaveJoinedAsVoters(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 1})
-	for range 2 {
-		f.addPeer(&f.agents, "agent", 0, "--rack", "r1")
-	}
-	startNodes(f.agents[1:]...)
-	f.waitUntilRegistered()
-	f.runCommand(0, "rotate-key").RequireSuccess(t)
-	killNodes(f.trackers[0])
-	startNodes(f.trackers[0])
-	f.waitForMembers(f.trackers...)
-	killNodes(f.origins[0], f.agents[0])
-	f.runCommand(0, "pause").RequireSuccess(t)
 }

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"os"
 	"os/exec"
 	"slices"
 	"testing"
@@ -17,7 +16,7 @@ func (n *node) runWithoutMount(t *testing.T, script string) {
 	require.NoError(t, err, "%s", output)
 }
 
-func TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed(t *testing.T) {
+func TestCommandsWaitForTheOnlyHolderOfARecordThatASnapshotLacks(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, oneSite)
 	tracker, origin := f.trackers[0], f.origins[0]
@@ -35,8 +34,8 @@ func TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed(t *testing.
 	startNodes(f.agents...)
 	for range 2 {
 		startNodes(tracker)
-		f.waitForStatus("have not answered: origin-0")
-		requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "have not answered: origin-0")
+		f.waitForStatus("waits for origin-0")
+		requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "waits for origin-0")
 		killNodes(tracker)
 	}
 	startNodes(tracker, origin)
@@ -46,18 +45,22 @@ func TestSnapshotOfATrackerFindsARecordThatAnOriginAloneHasConfirmed(t *testing.
 
 func TestServersFinishAfterTheOriginIsLostAndEveryHostHasRebooted(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, oneSite)
+	f := newFleet(t, oneSite)
+	rebooted := slices.Concat(f.trackers, f.agents[:1])
+	for _, host := range rebooted {
+		host.mountFreezable(t)
+	}
+	f.startWithFirstRelease()
 	killNodes(f.agents[1:]...)
 	f.publish(0, "v2").RequireSuccess(t)
 	f.waitUntilActive("v2", f.agents[0])
 	killNodes(f.origins[0], f.trackers[0], f.agents[0])
-	// The file names an earlier mount, as after a reboot.
-	path := f.getPath(f.trackers[0].name, "mount")
-	require.FileExists(t, path)
-	require.NoError(t, os.WriteFile(path, []byte("earlier"), 0o600))
+	for _, host := range rebooted {
+		host.runWithoutMount(t, "true")
+	}
 	startNodes(slices.Concat(f.trackers, f.agents)...)
 	f.waitUntilActive("v2", f.agents...)
-	require.Contains(t, f.runCommand(0, "trackers").Stdout, "have not answered: origin-0")
+	require.Contains(t, f.runCommand(0, "trackers").Stdout, "waits for origin-0")
 	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
 	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
 }

@@ -34,6 +34,7 @@ func TestEmptiedTrackersThatReachNoNodeStartNoHistory(t *testing.T) {
 	rebuildNodes(f.trackers...)
 	requireRefused(t, f.runCommand(0, append([]string{"pause"}, f.copyCredentials()...)...), "nothing was changed", "no origin has registered", "may have a history")
 	startNodes(f.listNodes()[len(f.trackers):]...)
+	f.recoverGroup()
 	f.requireFinal("v1")
 }
 
@@ -45,6 +46,7 @@ func TestRotatedKeyStartsNoHistory(t *testing.T) {
 	rebuildNodes(f.trackers[0], f.origins[0], f.agents[0])
 	requireRefused(t, f.publish(0, "fix", f.copyCredentials()...), "nothing was changed", "key rotation")
 	startNodes(f.agents[1:]...)
+	f.recoverGroup()
 	f.requireFinal("v1")
 }
 
@@ -56,8 +58,9 @@ func TestTrackerThatKnowsOfAnAbsentServersRecordStartsNoHistory(t *testing.T) {
 	require.NoError(t, os.RemoveAll(f.getPath(f.trackers[0].name, "records")))
 	startNodes(f.trackers...)
 	rebuildNodes(f.origins[0], f.agents[0], f.agents[1])
-	requireRefused(t, f.publish(0, "fix", f.copyCredentials()...), "nothing was changed", f.agents[2].name, "has reported record")
+	requireRefused(t, f.publish(0, "fix", f.copyCredentials()...), "trackers recover")
 	startNodes(f.agents[2])
+	f.recoverGroup()
 	f.requireFinal("v1")
 }
 
@@ -69,6 +72,7 @@ func TestEmptiedTrackerAndNewNodesStartNoHistory(t *testing.T) {
 	f.waitUntilReachable(f.agents[0])
 	requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", f.getPath("credentials", "operator", "fleet-started"))
 	startNodes(f.agents[1:]...)
+	f.recoverGroup()
 	f.requireFinal("v1")
 }
 
@@ -83,6 +87,7 @@ func TestKeysWithoutTheMarkerStartNoSecondHistory(t *testing.T) {
 		requireRefused(t, f.runCommand(0, "pause", "--credentials", directory), "nothing was changed", expected)
 	}
 	startNodes(f.origins[0], f.agents[1], f.agents[2])
+	f.recoverGroup()
 	f.requireFinal("v1")
 }
 
@@ -154,6 +159,7 @@ func TestBackupFromBeforeTheFirstCommandStartsNoHistoryInANamedFleet(t *testing.
 	f.waitUntilReachable(f.agents[0])
 	requireRefused(t, f.runCommand(0, "pause", "--credentials", f.getPath("backup")), `no record of fleet "production"`)
 	startNodes(f.origins[0], f.agents[1], f.agents[2])
+	f.recoverGroup()
 	f.requireFinal("v1")
 	require.Contains(t, f.runCommand(0, "trackers", "--json").Stdout, `"fleet_name": "production"`)
 }

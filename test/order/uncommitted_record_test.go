@@ -72,7 +72,7 @@ func (s *isolatedSite) callNode(target *node, path string, request proto.Message
 
 func (s *isolatedSite) submitRecord(parent, child *record.Record) error {
 	return s.callNode(s.tracker, trackerpb.PathSubmit,
-		&trackerpb.SubmitRequest{Envelope: child.Envelope, ParentEnvelope: parent.Envelope, TrackerAddress: s.tracker.address, SkipsQuorum: true})
+		&trackerpb.SubmitRequest{Envelope: child.Envelope, ParentEnvelope: parent.Envelope, TrackerAddress: s.tracker.address, IsProvisional: true})
 }
 
 // openSession returns nil if the tracker answers a hello, after which it would request the caller's records.
@@ -97,7 +97,7 @@ func TestNodeRefusesARecordThatNoTrackerHasCommitted(t *testing.T) {
 
 	expected := credentials.ErrOperator.Error()
 	require.ErrorContains(t, site.callNode(site.server, agent.GossipPath, &agentpb.GossipRequest{Envelope: uncommitted.Envelope}), expected)
-	require.ErrorContains(t, site.callNode(site.tracker, trackerpb.PathPoll, &consensuspb.PollRequest{Envelope: uncommitted.Envelope}), expected)
+	require.ErrorContains(t, site.callNode(site.tracker, trackerpb.PathPoll, &consensuspb.PollRequest{}), expected)
 	require.Error(t, site.openSession())
 	site.tracker.WaitForStderr(expected)
 	require.ErrorContains(t, site.callNode(site.tracker, trackerpb.PathAdopt, &trackerpb.Records{Envelopes: [][]byte{uncommitted.Envelope}}), "no node or tracker")

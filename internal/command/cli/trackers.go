@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/command/operator"
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/support/durable"
 )
 
 type trackersCommand struct {
@@ -14,6 +15,7 @@ type trackersCommand struct {
 	Init    trackersInitCommand    `cmd:"" help:"Form the group of a new fleet from the listed trackers."`
 	Add     trackersAddCommand     `cmd:"" help:"Add a running tracker to the group."`
 	Remove  trackersRemoveCommand  `cmd:"" help:"Remove a member, which may be down."`
+	Backup  trackersBackupCommand  `cmd:"" help:"Write the state of the group to a file, for a later recovery."`
 	Recover trackersRecoverCommand `cmd:"" help:"Continue with the listed trackers that answer, and with one history."`
 }
 
@@ -29,12 +31,12 @@ func (c *trackersListCommand) Run(ctx context.Context, environment *environment)
 		return err
 	}
 	var text strings.Builder
-	group, witnesses := snapshot.DescribeGroup(), snapshot.ListWitnesses()
+	group := snapshot.DescribeGroup()
 	for _, member := range group.Members {
 		fmt.Fprintf(&text, "%-11s  %s\n", fleetstatus.EscapeText(member.Role), fleetstatus.EscapeText(member.Address))
 	}
-	for _, witness := range witnesses {
-		fmt.Fprintf(&text, "%-11s  %s (%s)\n", "witness", fleetstatus.EscapeText(witness.Name), fleetstatus.EscapeText(strings.TrimPrefix(witness.Site+", "+witness.State, ", ")))
+	for _, voter := range group.Voters {
+		fmt.Fprintf(&text, "%-11s  %s (%s)\n", fleetstatus.EscapeText(voter.Role), fleetstatus.EscapeText(voter.Address), fleetstatus.EscapeText(voter.Name))
 	}
 	fmt.Fprintf(&text, "Group: %s.\n", fleetstatus.EscapeText(group.Describe()))
 	fleetName := snapshot.State.GetFleetName()
@@ -44,9 +46,8 @@ func (c *trackersListCommand) Run(ctx context.Context, environment *environment)
 	return environment.printResult(text.String(), struct {
 		fleetstatus.TrackerGroup
 
-		FleetName string                `json:"fleet_name"`
-		Witnesses []fleetstatus.Witness `json:"witnesses"`
-	}{group, fleetName, witnesses})
+		FleetName string `json:"fleet_name"`
+	}{group, fleetName})
 }
 
 // memberFlags are embedded by the commands that change one member.
@@ -76,9 +77,6 @@ func (f *memberFlags) changeMembers(ctx context.Context, environment *environmen
 
 func printMembers(environment *environment, addresses []string) error {
 	text := fmt.Sprintf("The members are %s. Running nodes follow by themselves; list the members in the --tracker flags of commands and new nodes.\n", strings.Join(addresses, ", "))
-	if len(addresses) == 2 {
-		text += "Commands need both. Add a third tracker to survive the loss of one.\n"
-	}
 	return environment.printResult(text, map[string]any{"addresses": addresses})
 }
 
@@ -92,4 +90,26 @@ type trackersRemoveCommand struct{ memberFlags }
 
 func (c *trackersRemoveCommand) Run(ctx context.Context, environment *environment) error {
 	return c.changeMembers(ctx, environment, (*operator.Operator).RemoveTracker)
+}
+
+type trackersBackupCommand struct {
+	operatorFlags
+
+	File string `arg:"" help:"File to write. It is replaced atomically."`
+}
+
+func (c *trackersBackupCommand) Run(ctx context.Context, environment *environment) error {
+	client, err := c.newViewerClient(environment)
+	if err != nil {
+		return err
+	}
+	backup, err := client.FetchBackup(ctx)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(c.File, backup.Encoded, 0o600); err != nil {
+		return fmt.Errorf("write the backup: %w", err)
+	}
+	return environment.printResult(fmt.Sprintf("Wrote a backup of %s to %s.\n", backup.Newest.Describe(), c.File),
+		map[string]any{"path": c.File, "position": backup.Newest.State.Position, "size_bytes": len(backup.Encoded)})
 }

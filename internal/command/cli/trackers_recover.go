@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 type trackersRecoverCommand struct {
 	rotationFlags
 
+	Backup    string   `env:"-" help:"File of trackers backup. The group continues its history, with any later record that a node has." placeholder:"FILE" scoped:""`
 	Release   []string `env:"-" help:"Continue the history in which this release is active, and roll back to it the servers that run a discarded one. Repeatable." placeholder:"[CHANNEL=]NAME" scoped:"" sep:"none"`
 	RotateKey bool     `env:"-" help:"Also replace the signing key, as rotate-key does, if the fleet's current key is lost." scoped:""`
 }
@@ -37,10 +39,16 @@ type recoveryResult struct {
 }
 
 func (c *trackersRecoverCommand) Run(ctx context.Context, environment *environment) (err error) {
+	var backup []byte
+	if c.Backup != "" {
+		if backup, err = os.ReadFile(c.Backup); err != nil {
+			return fmt.Errorf("%w: --backup: %w", operator.ErrUnchanged, err)
+		}
+	}
 	var recovery *operator.Recovery
 	recoverGroup := func(operatorClient *operator.Operator, rotation *operator.KeyRotation) (err error) {
 		recovery, err = operatorClient.RecoverGroup(ctx, operator.RecoveryOptions{
-			Releases: c.Release, Rotation: rotation,
+			Releases: c.Release, EncodedBackup: backup, Rotation: rotation,
 			LoadAuthority: func() (*credentials.Authority, error) {
 				return credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
 			},

@@ -76,7 +76,7 @@ func (o *Operator) runFormation(ctx context.Context, deadline time.Time, request
 	if err != nil {
 		return false, err
 	}
-	receipt, err := o.trackers.SubmitWithoutQuorum(ctx, found.newest, child, time.Until(deadline)) // the command's own record needs one
+	receipt, err := o.trackers.SubmitProvisional(ctx, found.newest, child, time.Until(deadline))
 	if err != nil || !receipt.IsCommitted {
 		return false, err
 	}

@@ -12,7 +12,6 @@ import (
 
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 )
@@ -32,9 +31,6 @@ var errConflict = errors.New("another command has committed a record first")
 
 // errDeferred is returned by a stateChange that its caller repeats after a step that may outlast commandTimeout. It is no refusal.
 var errDeferred = errors.New("the change awaits a preparatory step")
-
-// errVotersReplaced reports that a later record has completed a change of the voters.
-var errVotersReplaced = errors.New("another command has replaced the voters")
 
 // stateChange turns next, a copy of the newest state at the next position, into the
 // desired state, and sets its Action. It is called again after each conflict.
@@ -60,50 +56,23 @@ func (o *Operator) readChannel(state record.State) *channelEdit {
 // has its effect. Unless an error wraps ErrOutcomeUnknown, change has had no effect.
 // It commits a record even if change has no effect, which ends every earlier command of unknown outcome.
 func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record.Record, error) {
-	committed, err := o.extendHistory(ctx, trackerclient.HeadOptions{}, func(head *trackerclient.Head) (*submission, error) {
+	return o.extendHistory(ctx, trackerclient.HeadOptions{}, func(head *trackerclient.Head) (*submission, error) {
 		child, err := o.signChange(ctx, head.Newest, o.applyProposals(head, change))
 		prepared := &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}
 		if child.IsProvisional() {
-			prepared.submit = o.trackers.SubmitWithoutQuorum
+			prepared.submit = o.trackers.SubmitProvisional
 		}
 		return prepared, err
 	})
-	if err == nil {
-		o.clearPreviousVoters(ctx, committed)
-	}
-	return committed, err
-}
-
-// clearPreviousVoters commits a record which states that the change of voters in confirmed is complete. Only the tracker that
-// has confirmed it knows that otherwise, until it restarts. The command has succeeded, so a failure is only a warning.
-func (o *Operator) clearPreviousVoters(ctx context.Context, confirmed *record.Record) {
-	if !o.credentials.IsOperator() || confirmed.IsProvisional() || !witness.HasStricterPreviousVoters(confirmed.State) {
-		return
-	}
-	_, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
-		if head.Newest.GetState().VotersPosition != confirmed.State.VotersPosition {
-			return nil, errVotersReplaced
-		}
-		child, err := o.signChange(ctx, head.Newest, func(next *record.State) error {
-			dropPreviousVoters(next)
-			return keepState(next)
-		})
-		return &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}, err
-	})
-	if err != nil && !errors.Is(err, errVotersReplaced) {
-		o.progress.warnf("the command is confirmed, but a restarted tracker may await the previous voters until an operator's next command: %v", err)
-	}
-}
-
-func dropPreviousVoters(next *record.State) {
-	next.PreviousVoters, next.VotersPosition = record.Voters{}, next.Position
 }
 
 // submission is a signed record with the call that commits it.
 type submission struct {
 	parent, child *record.Record
-	submit        func(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*trackerclient.Receipt, error)
+	submit        submitFunc
 }
+
+type submitFunc func(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*trackerclient.Receipt, error)
 
 // extendHistory commits the child of head.Newest that prepare returns, and calls prepare again after each conflict.
 // Without options.NeedsGroup, it first forms the group of a new fleet.
@@ -134,7 +103,7 @@ func (o *Operator) extendHistory(ctx context.Context, options trackerclient.Head
 			return nil, err
 		}
 		if competitor.Includes(head.Newest) && competitor.Digest != head.Newest.Digest {
-			head.Newest, head.CanReplaceVoters, head.IsRecoveryAccepted = competitor, false, false
+			head.Newest, head.IsRecoveryAccepted = competitor, false
 		}
 		prepared, err := prepare(head)
 		if err != nil {
@@ -275,16 +244,14 @@ func (o *Operator) signChange(ctx context.Context, parent *record.Record, change
 	return child, err
 }
 
-// applyProposals extends change by what head proposes for every record. A publisher changes only its
-// channel, and a provisional record keeps the voters, since a history may continue without it.
+// applyProposals extends change by what head proposes for every record. A publisher changes only its channel.
 func (o *Operator) applyProposals(head *trackerclient.Head, change stateChange) stateChange {
 	return func(next *record.State) error {
 		if err := change(next); err != nil || !o.credentials.IsOperator() {
 			return err
 		}
-		if head.CanReplaceVoters && !(&record.Record{State: *next}).IsProvisional() {
-			witness.RestoreVoters(next, head.DroppedVoters)
-			witness.ReplaceVoters(next, head.Voters)
+		if !(&record.Record{State: *next}).IsProvisional() {
+			next.Voters, next.PreviousVoters, next.VotersPosition = record.Voters{}, record.Voters{}, record.Position{}
 		}
 		next.IsRecoveryAccepted = next.IsRecoveryAccepted || head.IsRecoveryAccepted
 		return nil

@@ -17,7 +17,6 @@ import (
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
-	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 )
 
@@ -105,13 +104,4 @@ func connectToMockTracker(t *testing.T, fleet *credentialstest.Fleet, routes *ht
 	require.NoError(t, err)
 	t.Cleanup(func() { operator.Close() })
 	return operator
-}
-
-func TestCommandNamesDroppedVotersAsItsPreviousVoters(t *testing.T) {
-	dropped, joined := record.Voters{ServerNames: []string{"a", "b"}}, record.Voters{ServerNames: []string{"c", "d"}}
-	o := &Operator{credentials: credentialstest.NewFleet(t).Operator}
-	next := record.State{Position: record.Position{Sequence: 2}}
-	require.NoError(t, o.applyProposals(&trackerclient.Head{CanReplaceVoters: true, Voters: joined, DroppedVoters: dropped}, keepState)(&next))
-	require.Equal(t, joined, next.Voters)
-	require.Equal(t, dropped, next.PreviousVoters)
 }

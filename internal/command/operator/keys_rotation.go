@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
@@ -44,17 +43,11 @@ func (o *Operator) RotateKey(ctx context.Context, rotation *KeyRotation) (*recor
 			return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
 	}
-	confirmed, err := o.checkQuorum(ctx, rotation)
-	if err != nil {
+	if err := o.checkQuorum(ctx, rotation); err != nil {
 		return nil, err
 	}
 	issued, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
-		return o.prepareRotation(ctx, rotation, head.Newest, head.Forks, func(next *record.State) error {
-			if witness.HasStricterPreviousVoters(*next) && next.VotersPosition == confirmed.GetState().VotersPosition {
-				dropPreviousVoters(next)
-			}
-			return nil
-		})
+		return o.prepareRotation(ctx, rotation, head.Newest, head.Forks, func(*record.State) error { return nil })
 	})
 	return issued, rotation.storeKey(issued, err)
 }
@@ -76,10 +69,10 @@ func (r *KeyRotation) getCurrentSubject(newest *record.Record) credentials.Ident
 	return subject
 }
 
-// checkQuorum commits and returns a record that changes only the voters, or nil if it can sign none. A server that counts as reachable may have
-// just failed, have a failed disk, or run an earlier version. Its error wraps ErrUnchanged.
-func (o *Operator) checkQuorum(ctx context.Context, rotation *KeyRotation) (*record.Record, error) {
-	confirmed, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
+// checkQuorum commits a record without effect, if it can sign one, so that a rotation does not start in a group that
+// has just lost its majority. Its error wraps ErrUnchanged.
+func (o *Operator) checkQuorum(ctx context.Context, rotation *KeyRotation) error {
+	_, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
 		prepared := &submission{parent: head.Newest, submit: o.trackers.SubmitRecord}
 		return prepared, o.runWithTemporaryKey(rotation.Authority, rotation.getCurrentSubject(head.Newest), func(signer *Operator) (err error) {
 			prepared.child, err = signer.signChange(ctx, head.Newest, signer.applyProposals(head, keepState))
@@ -89,11 +82,11 @@ func (o *Operator) checkQuorum(ctx context.Context, rotation *KeyRotation) (*rec
 	switch {
 	case errors.Is(err, ErrOutcomeUnknown):
 		cause := strings.TrimPrefix(err.Error(), ErrOutcomeUnknown.Error()+": ")
-		return nil, fmt.Errorf("%w: a record before the rotation has no quorum: %s; if most servers are gone, run %s", ErrUnchanged, cause, rotatingRecovery)
+		return fmt.Errorf("%w: a record before the rotation is not confirmed: %s; if most members are gone, run %s", ErrUnchanged, cause, rotatingRecovery)
 	case errors.Is(err, ErrUnchanged):
-		return nil, err
+		return err
 	default:
-		return confirmed, nil // A stolen key may have signed a record that only a rotation can follow.
+		return nil // A stolen key may have signed a record that only a rotation can follow.
 	}
 }
 

@@ -28,6 +28,8 @@ type RecoveryOptions struct {
 	Releases []string
 	// Backup, which may be nil, is the record of a backup. It selects the history that includes it.
 	Backup *record.Record
+	// EncodedBackup, unless it is nil, is the content of a backup file. It sets Backup, and supplies the group's other state.
+	EncodedBackup []byte
 	// LoadAuthority is called only if the recovery needs the authority's approval.
 	LoadAuthority func() (*credentials.Authority, error)
 	// Rotation, if not nil, makes the recovery rotate the key. The Operator must then come from NewAuthorityOperator.
@@ -35,8 +37,6 @@ type RecoveryOptions struct {
 
 	// newest is the trackers' newest committed record, whose members may differ from those of a pending parent. It may be nil.
 	newest *record.Record
-	// voters are those of the new epoch.
-	voters record.Voters
 	// hasEmptiedMember is set if a member that stays in the group has an empty or restored disk.
 	hasEmptiedMember bool
 }
@@ -60,14 +60,25 @@ type Recovery struct {
 // RecoverGroup makes the listed trackers that answer the group of a new epoch, which continues one of the
 // histories that they and their nodes hold, and discards the others. It leaves a working group with one history as it is.
 func (o *Operator) RecoverGroup(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
+	submit := o.trackers.SubmitRecord
+	if options.EncodedBackup != nil {
+		backup, err := o.trackers.DecodeBackup(options.EncodedBackup)
+		if err != nil {
+			return nil, fmt.Errorf("%w: --backup: %w", ErrUnchanged, err)
+		}
+		options.Backup = backup.Newest
+		submit = func(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*trackerclient.Receipt, error) {
+			return o.trackers.SubmitRecovery(ctx, parent, child, backup, timeout)
+		}
+	}
 	for {
-		if recovery, err := o.tryRecovery(ctx, options); !errors.Is(err, errConflict) {
+		if recovery, err := o.tryRecovery(ctx, options, submit); !errors.Is(err, errConflict) {
 			return recovery, err
 		}
 	}
 }
 
-func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
+func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions, submit submitFunc) (*Recovery, error) {
 	_, headError := o.readHead(ctx, time.Now().Add(resumptionTimeout), trackerclient.HeadOptions{IsConfirmed: true, NeedsGroup: true})
 	found, err := discoverTrackers(ctx, o.trackers)
 	if err != nil {
@@ -109,6 +120,7 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
+	prepared.submit = submit
 	recovery.Committed, err = o.commitRecord(ctx, prepared, time.Now().Add(commandTimeout))
 	if options.Rotation != nil {
 		err = options.Rotation.storeKey(recovery.Committed, err)
@@ -136,9 +148,7 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 	if err := found.checkConnections(ctx, addresses, addresses); err != nil {
 		return nil, fmt.Errorf("%w; list only trackers that reach each other", err)
 	}
-	options.newest, options.voters = found.newest, slices.MaxFunc(found.answered, func(a, b *trackerclient.DiscoveredTracker) int {
-		return cmp.Or(a.Head.ReachableServerCount-b.Head.ReachableServerCount, len(a.Head.Voters.WitnessNames)-len(b.Head.Voters.WitnessNames))
-	}).Head.Voters
+	options.newest = found.newest
 	options.hasEmptiedMember = slices.ContainsFunc(found.answered, func(tracker *trackerclient.DiscoveredTracker) bool {
 		return tracker.IsEmptiedMember && !tracker.HasDiskError
 	})
@@ -157,7 +167,6 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 		}
 		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
 		next.Action, next.Trackers, next.RecoveryApproval, next.IsRecoveryAccepted = record.ActionRecoverGroup, newTrackerGroup(addresses), nil, false
-		next.Voters, next.PreviousVoters, next.VotersPosition = options.voters, record.Voters{}, record.Position{}
 		omitsMajority := parent.NeedsRecoveryApproval(*next) || parent.State.ParentDigest == options.newest.GetDigest() && options.newest.NeedsRecoveryApproval(*next)
 		if omitsMajority || options.hasEmptiedMember && next.Position.Generation == parent.State.Position.Generation {
 			authority, err := options.LoadAuthority()
@@ -181,7 +190,7 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 		return nil, err
 	}
 	child, err := o.signChange(ctx, parent, startEpoch)
-	return &submission{parent: parent, child: child, submit: o.trackers.SubmitRecord}, err
+	return &submission{parent: parent, child: child}, err
 }
 
 // selectRecoveryParent returns the one of heads whose child signer can sign. The rotations of two

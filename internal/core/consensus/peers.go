@@ -4,217 +4,283 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
 )
 
-// peer is the process that answers at the address of another member. Whoever
-// answers there is that member: a certificate proves only that it belongs to the fleet.
+const (
+	// minStatusTimeout is the age after which a status is disregarded, on a path without delay.
+	minStatusTimeout = 2500 * time.Millisecond
+	// callerTimeout is how long a process polls another that has polled it, and maxCallerCount how many such.
+	callerTimeout  = 10 * time.Second
+	maxCallerCount = 16
+	// maxRoundTrip bounds the round trip to which the timeouts adapt.
+	maxRoundTrip = 2 * time.Second
+)
+
+// peer is the process that answers at an address. Whoever answers at the address
+// of a tracker is that member: a certificate proves only that it belongs to the fleet.
 type peer struct {
-	status      *consensuspb.Status
-	answeredAt  time.Time
-	newest      *record.Record // in its ledger
-	voterSeenAt time.Time      // when its status first had the current voter ID
-	voterID     uint64         // from its last status or message
+	address string
+	status  *consensuspb.Status // nil until it has answered
+	voterID uint64              // from its last status or message
+	// polledAt is the start of the poll that status has answered. answeredAt is zero after a failure.
+	polledAt, answeredAt time.Time
+	// usableAt is the last time at which it answered without a disk error, or else the start of the first poll.
+	usableAt   time.Time
+	hasFailed  bool             // the last poll
+	roundTrips [3]time.Duration // of the last polls, of which the first on a connection includes its handshakes
 }
 
-// NewPollRequest returns the request with which to poll address.
-func (r *Replica) NewPollRequest(address string) *consensuspb.PollRequest {
-	request := &consensuspb.PollRequest{Token: r.config.Token}
-	if known := r.peers[address]; known != nil {
-		request.Position = record.EncodePosition(known.newest.GetState().Position)
-		if newest := r.config.Ledger.GetNewest(); !known.newest.Includes(newest) {
-			request.Envelope = encodeForPeer(newest, known.newest)
+// peerTable holds what a process knows about the others.
+type peerTable struct {
+	byAddress map[string]*peer
+	// callers has the time of the last poll from each address. Such a process may be a leader that invites this one.
+	callers      map[string]time.Time
+	ownAddresses map[string]bool
+	// lastOwnAddress is where a peer has last reached this process, whether it is a member or not.
+	lastOwnAddress string
+}
+
+func newPeerTable() peerTable {
+	return peerTable{byAddress: map[string]*peer{}, callers: map[string]time.Time{}, ownAddresses: map[string]bool{}}
+}
+
+func (t *peerTable) expireCallers(now time.Time) {
+	maps.DeleteFunc(t.callers, func(_ string, polledAt time.Time) bool { return now.Sub(polledAt) > callerTimeout })
+}
+
+// findFirst returns the matching peer that has answered last, or nil.
+func (t *peerTable) findFirst(isMatch func(*peer) bool) (found *peer) {
+	for _, known := range t.byAddress {
+		if known.status != nil && isMatch(known) && (found == nil || known.polledAt.After(found.polledAt) || known.polledAt.Equal(found.polledAt) && known.address < found.address) {
+			found = known
 		}
-	} else if r.ownAddresses[address] { // It would otherwise send its whole record to itself.
-		request.Position = record.EncodePosition(r.config.Ledger.GetNewest().GetState().Position)
+	}
+	return found
+}
+
+func (t *peerTable) findSender(token []byte) *peer {
+	digest := sha256.Sum256(token)
+	return t.findFirst(func(known *peer) bool { return bytes.Equal(known.status.GetTokenDigest(), digest[:]) })
+}
+
+func (t *peerTable) findByVoterID(id uint64) *peer {
+	return t.findFirst(func(known *peer) bool { return known.voterID == id })
+}
+
+// IsMemberToken reports whether HandleMessage accepts messages with token.
+func (r *Replica) IsMemberToken(token []byte) bool { return r.peers.findSender(token) != nil }
+
+// measureRoundTrip returns the longest round trip to a process of this one's cluster.
+func (r *Replica) measureRoundTrip() (longest time.Duration) {
+	for _, known := range r.peers.byAddress {
+		if known.status.GetGroupId() != 0 {
+			longest = max(longest, slices.Min(known.roundTrips[:]))
+		}
+	}
+	return min(longest, maxRoundTrip)
+}
+
+// computeStatusTimeout allows for the handshakes of a new connection.
+func (r *Replica) computeStatusTimeout() time.Duration {
+	return minStatusTimeout + 4*r.measureRoundTrip()
+}
+
+func (r *Replica) isAnswering(known *peer) bool {
+	return known != nil && !known.answeredAt.IsZero() && r.now.Sub(known.answeredAt) < r.computeStatusTimeout()
+}
+
+// IsAnswering reports whether another process has answered the last poll of address, and recently.
+func (r *Replica) IsAnswering(address string) bool { return r.isAnswering(r.peers.byAddress[address]) }
+
+// listAnswering returns the peers that answer, in the order of their addresses.
+func (r *Replica) listAnswering() (peers []*peer) {
+	for _, address := range slices.Sorted(maps.Keys(r.peers.byAddress)) {
+		if known := r.peers.byAddress[address]; r.isAnswering(known) {
+			peers = append(peers, known)
+		}
+	}
+	return peers
+}
+
+// findPeer returns the other process that answers for member, or nil.
+func (r *Replica) findPeer(member *consensuspb.Voter) *peer {
+	known := r.peers.byAddress[member.GetAddress()]
+	if name := member.GetNodeName(); name != "" { // A node may have a new address.
+		known = r.peers.findFirst(func(other *peer) bool { return other.status.GetNodeName() == name && r.isAnswering(other) })
+	}
+	if !r.isAnswering(known) || known.status.GetNodeName() != member.GetNodeName() {
+		return nil
+	}
+	return known
+}
+
+// isSelf reports whether member is this process, whatever its ID.
+func (r *Replica) isSelf(member *consensuspb.Voter) bool {
+	if member.GetNodeName() != "" || !r.isTracker() {
+		return member.GetNodeName() == r.config.NodeName
+	}
+	return r.findPeer(member) == nil && (r.peers.ownAddresses[member.GetAddress()] || member.GetId() == r.identity.GetVoterId())
+}
+
+// listKnownMembers returns every member that the log, the ledger or an offer names.
+func (r *Replica) listKnownMembers() []*consensuspb.Voter {
+	var sets [][]*consensuspb.Voter
+	if r.log != nil {
+		sets = append(r.log.listVoterSets(), r.getConfiguration().GetAwaited())
+	}
+	if r.isTracker() || r.log != nil {
+		sets = append(sets, listTrackerVoters(r.founding.offer), listTrackerVoters(r.GetNewest()))
+	}
+	return uniteVoters(sets...)
+}
+
+// ListAddresses returns the addresses that the owner polls, in ascending order.
+func (r *Replica) ListAddresses() []string {
+	addresses := slices.AppendSeq(r.listCandidateAddresses(), maps.Keys(r.peers.callers))
+	for _, member := range r.listKnownMembers() {
+		if name := member.GetNodeName(); name == "" || name != r.config.NodeName {
+			addresses = append(addresses, r.resolveAddress(member))
+		}
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	maps.DeleteFunc(r.peers.byAddress, func(address string, _ *peer) bool { return !slices.Contains(addresses, address) })
+	return addresses
+}
+
+// AddOwnAddress records that an operator, a member or a node has reached this process at address.
+// A tracker behind address translation may be unable to learn that by polling.
+func (r *Replica) AddOwnAddress(now time.Time, address string) {
+	r.now = now
+	if tracker := (&consensuspb.Voter{Address: address}); r.isTracker() && findVoter(r.listKnownMembers(), tracker) != nil && r.findPeer(tracker) == nil {
+		r.peers.ownAddresses[address] = true
+	}
+}
+
+// IsOwnAddress reports whether address is known to lead to this process.
+func (r *Replica) IsOwnAddress(address string) bool { return r.peers.ownAddresses[address] }
+
+// NewPollRequest returns the request with which to poll address. nodeAddress is where peers reach an origin or a server.
+func (r *Replica) NewPollRequest(now time.Time, address, nodeAddress string) *consensuspb.PollRequest {
+	if r.now = now; r.peers.byAddress[address] == nil {
+		r.peers.byAddress[address] = &peer{address: address, usableAt: now}
+	}
+	r.peers.lastOwnAddress = cmp.Or(nodeAddress, r.peers.lastOwnAddress)
+	request, members := &consensuspb.PollRequest{Token: r.config.Token}, r.listKnownMembers()
+	_, isCaller := r.peers.callers[address]
+	isSought := !isCaller || slices.Contains(r.listCandidateAddresses(), address)
+	for _, member := range members {
+		if r.isSelf(member) && r.isTracker() {
+			nodeAddress = member.GetAddress()
+		}
+		if r.resolveAddress(member) != address {
+			continue
+		}
+		if isSought = true; member.GetNodeName() == "" {
+			request.TrackerAddress = address
+		}
+		if findVoter(r.getConfiguration().GetAwaited(), member) != nil {
+			request.HeadPosition = record.EncodePosition(r.getHead().State.Position)
+		}
+	}
+	if isSought { // Two processes would otherwise poll each other for ever.
+		request.CallerAddress = nodeAddress
 	}
 	return request
 }
 
-// encodeForPeer returns newest for a member that has base. Only one that has read version 5 reads patches.
-func encodeForPeer(newest, base *record.Record) []byte {
-	if base == nil || base.PredatesVersion5 {
-		return newest.GetEnvelope()
-	}
-	return newest.EncodePatch(base)
-}
-
-// decodeProposal is decodeEntry for an entry that would follow the whole log.
-func (r *Replica) decodeProposal(entry *raftpb.Entry) *record.Record {
-	pending, _, _ := r.findPendingInLog() // appendEntries reports an error
-	return r.decodeEntry(entry, cmp.Or(pending, r.cluster.log.head))
-}
-
 // HandlePoll answers a poll, from a member or from any other holder of node credentials.
 func (r *Replica) HandlePoll(now time.Time, request *consensuspb.PollRequest) *consensuspb.Status {
-	r.now = now
-	r.storeCommitted(r.decodeRecord(request.GetEnvelope(), r.config.Ledger.GetNewest()))
-	r.advance()
-	status := r.getStatus()
-	newest := r.config.Ledger.GetNewest()
-	status.Position = record.EncodePosition(newest.GetState().Position)
-	if position := record.DecodePosition(request.GetPosition()); position != newest.GetState().Position {
-		if status.Envelope = newest.GetEnvelope(); r.config.FindRecord != nil {
-			status.Envelope = encodeForPeer(newest, r.config.FindRecord(position))
+	if r.now = now; !bytes.Equal(request.GetToken(), r.config.Token) {
+		r.AddOwnAddress(now, request.GetTrackerAddress())
+		r.peers.lastOwnAddress = cmp.Or(request.GetTrackerAddress(), r.peers.lastOwnAddress)
+		if _, isKnown := r.peers.callers[request.GetCallerAddress()]; request.GetCallerAddress() != "" && (isKnown || len(r.peers.callers) < maxCallerCount) {
+			r.peers.callers[request.GetCallerAddress()] = now
 		}
 	}
-	// Nodes take every signed record as committed, so only members may receive a pending one.
-	// A member that cannot dial the caller could send it no message, and a bootstrap would await one for ever.
-	if caller := r.findSender(request.GetToken()); caller == nil || now.Sub(caller.answeredAt) >= statusTimeout {
-		status.IsAvailable, status.AcceptorState = false, nil
+	status := r.getStatus()
+	// A process that cannot dial the caller could send it no message.
+	caller := r.peers.findSender(request.GetToken())
+	status.IsAvailable = status.GetIsAvailable() && r.isAnswering(caller) && r.isAvailableTo(caller)
+	// Nodes take every signed record as committed, so only a member may receive one that is not.
+	status.HasComparedHead = request.GetHeadPosition() != nil
+	if status.GetIsAvailable() && status.GetHasComparedHead() && r.log != nil {
+		status.Members = uniteVoters(r.log.listVoterSets()...)
+		last, position := r.log.findLastRecord(), record.DecodePosition(request.GetHeadPosition())
+		if last.State.Position.Compare(position) > 0 || last.State.Position.IsSiblingOf(position) {
+			status.LastEnvelope = last.Envelope
+		}
 	}
 	return status
 }
 
 func (r *Replica) getStatus() *consensuspb.Status {
 	status := &consensuspb.Status{
-		TokenDigest:   r.tokenDigest,
-		HasController: true,
-		VoterId:       r.voterID,
-		IsAvailable:   r.cluster == nil && r.writes.isEmpty() && r.CheckDisk() == nil,
-		IsCurrent:     r.isCurrent,
-		HasLostDisk:   r.config.HasLostDisk(),
-		Addresses:     r.ListAddresses(),
-		IsRecovery:    r.isRecovering(),
-
-		MayHaveOldDisk:    r.mayHaveOldDisk,
-		PreviousAddresses: r.memberChange.previousAddresses,
+		TokenDigest: r.tokenDigest, NodeName: r.config.NodeName, Identity: r.identity,
+		HasLeader: r.hasLeader() && r.CheckDisk() == nil, IsLeader: r.isLeader() && r.CheckDisk() == nil,
+		IsVoting:    r.CheckWritable() == nil && len(r.getConfiguration().GetPrevious()) == 0,
+		IsAvailable: r.node == nil && r.writes.isEmpty() && r.CheckDisk() == nil, HasBeenCurrent: r.hasBeenCurrent, HasDiskError: r.CheckDisk() != nil,
+		IsSettled: r.isLeader() && r.isSettled(), HasWebhook: r.hasWebhook && r.CheckWritable() == nil, OfferedGroupId: getGroupID(r.founding.offer),
 	}
-	if r.cluster != nil {
-		status.ClusterId, status.HasLeader, status.IsLeader = r.cluster.id, r.hasLeader(), r.cluster.isLeader()
-		status.IsVoting = r.CheckWritable() == nil && len(r.cluster.log.confState.GetVotersOutgoing()) == 0
-	}
-	if status.GetIsAvailable() {
-		status.AcceptorState = r.writes.acceptorState
+	status.HasStableMembers = r.isLeader() && r.now.Sub(r.stableSince) > stabilityDelay
+	if r.log != nil {
+		head := r.getHead().State
+		status.LastIndex, status.LastTerm = r.log.getLast()
+		status.GroupId, status.FleetName, status.HeadPosition = head.Trackers.ID, head.GetFleetName(), record.EncodePosition(head.Position)
+		status.AppliedIndex, status.ControllerVersion, status.Configuration = r.log.appliedIndex, r.log.state.Controller.State.Version, r.getConfiguration()
 	}
 	return status
 }
 
-// HandleStatus applies the answer to a poll of address. Answers from one address must arrive in order.
-func (r *Replica) HandleStatus(now time.Time, address string, status *consensuspb.Status) {
-	r.now = now
-	if r.ownAddresses[address] = bytes.Equal(status.GetTokenDigest(), r.tokenDigest); r.ownAddresses[address] {
-		delete(r.peers, address)
-	} else {
-		r.updatePeer(address, status)
+// isAvailableTo reports whether this process, while idle, may join a cluster of inviter.
+func (r *Replica) isAvailableTo(inviter *peer) bool {
+	status, newest := inviter.status, r.GetNewest().GetState()
+	trackers := newest.Trackers
+	if offer := r.founding.offer; offer != nil {
+		return slices.Contains([]uint64{status.GetOfferedGroupId(), status.GetGroupId()}, getGroupID(offer)) && offer.State.Trackers.HasMember(inviter.address)
 	}
-	r.advance()
+	switch pinnedName := r.config.Ledger.GetPinnedFleetName(); {
+	case status.GetGroupId() == 0, pinnedName != "" && pinnedName != status.GetFleetName():
+		return false
+	case trackers.ID == 0:
+		return true
+	case trackers.ID != status.GetGroupId() && (newest.GetFleetName() != status.GetFleetName() || newest.Position.Compare(record.DecodePosition(status.GetHeadPosition())) > 0):
+		return false
+	default: // Enough trackers need no node, so none can make one of them follow it, unless it is a voter already.
+		isVoter := findVoter(r.listKnownMembers(), &consensuspb.Voter{Address: inviter.address, NodeName: status.GetNodeName()}) != nil
+		return !r.isTracker() || len(trackers.Addresses) < minVoterCount || isVoter
+	}
 }
 
-func (r *Replica) updatePeer(address string, status *consensuspb.Status) {
-	known := cmp.Or(r.peers[address], &peer{})
-	if position := record.DecodePosition(status.GetPosition()); position != known.newest.GetState().Position {
-		newest := r.decodeRecord(status.GetEnvelope(), known.newest)
-		if position != newest.GetState().Position {
-			return
+// HandleStatus applies the answer to a poll of address that has started at polledAt, or its failure if status is nil.
+func (r *Replica) HandleStatus(now time.Time, address string, polledAt time.Time, status *consensuspb.Status) {
+	r.now = now
+	known := r.peers.byAddress[address]
+	switch {
+	case known == nil || polledAt.Before(known.polledAt):
+		return
+	case status == nil:
+		known.answeredAt, known.hasFailed = time.Time{}, true
+	case bytes.Equal(status.GetTokenDigest(), r.tokenDigest):
+		r.peers.ownAddresses[address], *known = true, peer{address: address, polledAt: polledAt}
+	default:
+		delete(r.peers.ownAddresses, address)
+		known.hasFailed = false
+		if known.status == nil {
+			known.roundTrips = [...]time.Duration{now.Sub(polledAt) / 3, maxRoundTrip, maxRoundTrip}
+		} else {
+			known.roundTrips = [...]time.Duration{now.Sub(polledAt), known.roundTrips[0], known.roundTrips[1]}
 		}
-		known.newest = newest
-		r.storeCommitted(newest)
-	}
-	if status.GetVoterId() != known.status.GetVoterId() {
-		known.voterSeenAt = r.now
-	}
-	known.status, known.answeredAt, known.voterID, r.peers[address] = status, r.now, status.GetVoterId(), known
-}
-
-// hasConflictWith reports whether known has another history, which no recovery on offer merges.
-func (r *Replica) hasConflictWith(known *peer) bool {
-	if r.isRecovering() {
-		return r.offer.ConflictsWith(known.newest)
-	}
-	return r.GetNewest().ConflictsWith(known.newest)
-}
-
-// HandlePollFailure records that nothing answers at address.
-func (r *Replica) HandlePollFailure(now time.Time, address string) {
-	r.now = now
-	if known := r.peers[address]; known != nil {
-		known.answeredAt = time.Time{}
-	}
-	r.advance()
-}
-
-// AddOwnAddress records that an operator or a node has reached this process at address. A
-// process behind address translation may be unable to learn that by polling.
-func (r *Replica) AddOwnAddress(now time.Time, address string) {
-	r.now = now
-	if slices.Contains(r.ListAddresses(), address) && r.findPeer(address) == nil {
-		r.ownAddresses[address] = true
-		r.advance()
-	}
-}
-
-// findPeer returns the other process at address, or nil if none has answered within statusTimeout.
-func (r *Replica) findPeer(address string) *peer {
-	if known := r.peers[address]; known != nil && r.now.Sub(known.answeredAt) < statusTimeout {
-		return known
-	}
-	return nil
-}
-
-// findSender returns the member whose status has the digest of token, or nil.
-func (r *Replica) findSender(token []byte) *peer {
-	digest := sha256.Sum256(token)
-	for _, address := range r.ListAddresses() {
-		if known := r.peers[address]; known != nil && bytes.Equal(known.status.GetTokenDigest(), digest[:]) {
-			return known
+		known.status, known.voterID, known.polledAt, known.answeredAt = status, status.GetIdentity().GetVoterId(), polledAt, now
+		if !status.GetHasDiskError() {
+			known.usableAt = now
 		}
 	}
-	return nil
-}
-
-// IsMemberToken reports whether HandleMessage accepts messages with token.
-func (r *Replica) IsMemberToken(token []byte) bool { return r.findSender(token) != nil }
-
-// HandleMessage applies a Raft message. The first one addressed to the voter ID selects its cluster.
-func (r *Replica) HandleMessage(now time.Time, message *consensuspb.Message) {
-	r.now = now
-	sender, step := r.findSender(message.GetToken()), &raftpb.Message{}
-	if sender == nil || proto.Unmarshal(message.GetRaftMessage(), step) != nil || step.GetTo() != r.voterID || r.hasConflictWith(sender) {
-		return
-	}
-	sender.voterID = step.GetFrom()
-	if r.cluster == nil && r.CheckDisk() == nil {
-		r.joinCluster(message.GetClusterId(), newLog())
-	}
-	if r.cluster == nil || r.cluster.id != message.GetClusterId() {
-		return
-	}
-	if !message.GetAwaitsOrigins() {
-		r.cluster.originError = nil
-	}
-	if entries := step.GetEntries(); step.GetType() == raftpb.MsgProp && len(entries) == 1 && !isControllerEntry(entries[0]) &&
-		r.isProposalRedundant(r.decodeProposal(entries[0])) {
-		return
-	}
-	r.cluster.stepMessage(step)
-	if lead := r.cluster.node.BasicStatus().Lead; lead == step.GetFrom() {
-		r.cluster.leaderSeenAt = now
-	}
-	r.advance()
-}
-
-func (r *Replica) sendMessage(message *raftpb.Message) {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		panic(err)
-	}
-	for _, address := range r.ListAddresses() {
-		if known := r.peers[address]; known != nil && known.voterID == message.GetTo() {
-			r.config.SendMessage(address, &consensuspb.Message{Token: r.config.Token, ClusterId: r.cluster.id, RaftMessage: encoded, AwaitsOrigins: r.cluster.originError != nil})
-			break
-		}
-	}
-	if message.GetType() == raftpb.MsgSnap {
-		// If it is lost, the next heartbeat makes the leader send another.
-		r.cluster.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
-	}
+	r.reviewMembers()
 }

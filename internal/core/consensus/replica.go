@@ -1,16 +1,18 @@
-// Package consensus orders the records of a fleet among the members of its tracker group.
+// Package consensus replicates the state of a fleet among the members of its tracker group: the
+// newest record, the rollout controller, the membership and the audit log.
 //
-// The order comes from Raft: an entry is a signed record, and the state machine
-// commits it if it extends the last one. Raft requires that a voter forgets
-// nothing, but a process cannot tell its own disk from a restored one. So no voter
-// outlasts its process. A tracker that starts takes a new voter ID, and the leader
-// substitutes it for the old one by a joint configuration change.
+// It is etcd's Raft on a durable log. The members are the trackers that the newest record names. If
+// those are fewer than three, origins and servers are members too; members.go selects them.
 //
-// A cluster is one Raft log, held in memory. It ends when it loses a majority of
-// its voters, or commits a record with other members. The members then form the
-// next cluster from their ledgers and acceptor states, under the rules in bootstrap.go.
+// Raft requires that a voter forgets nothing. So a voter ID lasts only as long as its disk is known
+// to be intact: not emptied, not restored, and not mounted again. After any other start the process
+// is idle. It has a new ID, which the leader substitutes for the old one, and keeps its old log until
+// the leader's snapshot replaces it.
 //
-// Only committed records enter the ledger, from which the nodes receive them.
+// A cluster is a sequence of such changes. Once too few of its voters remain, they become idle too,
+// and the member with the most advanced log founds the next cluster, under the rules in founding.go.
+// model/log.pml is a model of those rules.
+//
 // A Replica starts no goroutine, reads no clock, waits for no disk, and is not safe for concurrent use.
 package consensus
 
@@ -21,58 +23,48 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 const (
-	// TickInterval is the period at which the owner of a Replica calls Tick, and that of heartbeats.
+	// TickInterval is the period at which the owner of a Replica calls Tick.
 	TickInterval = 100 * time.Millisecond
-	// electionTimeout is the least time without a leader before an election.
-	electionTimeout = 8 * TickInterval
-	// clusterTimeout is the time without a leader after which a voter leaves its cluster.
-	clusterTimeout = 2500 * time.Millisecond
-	// statusTimeout is the age after which the status of a member is disregarded.
-	statusTimeout = 1500 * time.Millisecond
-	// retryInterval separates attempts to replace a voter, and to store after a disk error.
+	// retryInterval separates the repetitions of a proposal, and of a failed write.
 	retryInterval = 500 * time.Millisecond
+	// maxEarlierIDCount limits that field of consensuspb.Identity.
+	maxEarlierIDCount = 16
 	// probeInterval is the longest time without a write, and so until a hung disk shows.
 	probeInterval = 3 * time.Second
-	// offerTimeout is how long a record that forms or recovers a group stays on offer.
-	offerTimeout = 3 * time.Second
 )
 
-// Ledger is the part of record.Ledger that a Replica uses. It is safe for
-// concurrent use, and Accept succeeds only once the record is durable.
+// Ledger is the part of record.Ledger that a Replica reads.
 type Ledger interface {
 	GetNewest() *record.Record
-	Accept(envelope []byte) (isNewer bool, err error)
-	DetectFork(committed *record.Record) error
+	GetPinnedFleetName() string
 }
 
-// Config holds the dependencies of a Replica.
+// Config holds the dependencies of a Replica. Its functions must not block, or call the Replica.
 type Config struct {
+	// NodeName is that of an origin or a server, and empty for a tracker.
+	NodeName string
+	Stored   Stored
+	// DiskState is the most that the process can tell about the disk from which it has read Stored.
+	DiskState consensuspb.DiskState
+	// Imported, which may be nil, is the state in the files of a version without a log. It applies only to an empty Stored.
+	Imported     *State
 	Ledger       Ledger
-	VerifyRecord func(envelope []byte) (*record.Record, error)
-	// FindRecord, which may be nil, is record.Ledger.FindRecord. It supplies the bases of patches.
-	FindRecord func(position record.Position) *record.Record
-	// AcceptorState is the last one stored, or nil. StoreAcceptorState returns once its argument is durable.
-	AcceptorState      *consensuspb.AcceptorState
-	StoreAcceptorState func(*consensuspb.AcceptorState) error
-	// ControllerState is the last state of the rollout controller that the owner has stored.
-	ControllerState rollout.State
-	// ProbeDisk returns once a write that is not needed has passed through the disk, or has failed.
-	ProbeDisk func()
-	// CheckWitnesses succeeds if enough nodes have reported for a resumption, and the ledger includes their records.
-	CheckWitnesses func(Resumption) error
-	// HasCopies reports whether a quorum of the nodes has stored the committed record at position, or a later one.
-	HasCopies func(position record.Position) bool
-	// HasLostDisk returns that field of consensuspb.Status.
-	HasLostDisk func() bool
-	// MayHaveOldDisk is the first value of that field of consensuspb.Status.
-	MayHaveOldDisk bool
-	// SendMessage must not block, and may drop the message.
+	VerifyRecord VerifyFunc
+	// OnRecord and OnMembers receive what is committed, in order. They may receive it again.
+	OnRecord  func(*record.Record)
+	OnMembers func(*trackerpb.Membership)
+	// SendMessage may drop the message.
 	SendMessage func(address string, message *consensuspb.Message)
 	// Token is a secret of this process.
 	Token  []byte
@@ -80,200 +72,196 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Replica is the part of one tracker process in its group.
+// Replica is the part of one process in the tracker group.
 type Replica struct {
-	config      Config
-	tokenDigest []byte
-	now         time.Time // of the call in progress
+	config         Config
+	tokenDigest    []byte
+	now, startedAt time.Time // now is that of the call in progress
 
-	voterID        uint64 // used in one cluster at most
-	voterCreatedAt time.Time
-	cluster        *cluster // nil while this is in none
-	// isCurrent is set once the process has caught up with a leader. It then knows
-	// every record that any process at its address has accepted.
-	isCurrent      bool
-	mayHaveOldDisk bool // as in consensuspb.Status
-	// earlierClusterIDs are those of the last working clusters that the process has left. It is immutable.
-	earlierClusterIDs []uint64
-	// firstRecord is the last record without a parent that was proposed while the ledger was empty.
-	firstRecord  *record.Record
-	members      record.TrackerGroup // of the newest record
-	memberChange memberChange
+	identity  *consensuspb.Identity // immutable
+	hardState *raftpb.HardState     // immutable
+	log       *log                  // nil without one
+	writes    writeQueue
+	published *record.Record // the last argument of OnRecord
+	// committedController is the last state of the controller that was known to be committed.
+	committedController rollout.Log
 
-	writes     writeQueue
-	controller controllerReplica
+	*voter // nil while the process is idle
+	node   *raft.RawNode
 
-	// offer is a record that forms or recovers the group.
-	offer     *record.Record
-	offeredAt time.Time
-
-	peers        map[string]*peer // by address
-	ownAddresses map[string]bool
-	// bootstrapAt is when this member forms a cluster, or zero while bootstrapError is set.
-	bootstrapAt    time.Time
-	bootstrapError error
+	hasBeenCurrent, hasWebhook bool
+	peers                      peerTable
+	candidates                 candidateSet
+	founding                   founding
 
 	startedReadID, finishedReadID uint64
 }
 
-// NewReplica returns a Replica that is in no cluster.
+// NewReplica resumes the stored voter if its disk is intact, and otherwise returns an idle Replica.
 func NewReplica(config Config, now time.Time) *Replica {
 	digest := sha256.Sum256(config.Token)
-	replica := &Replica{
-		config: config, tokenDigest: digest[:], now: now, voterCreatedAt: now, mayHaveOldDisk: config.MayHaveOldDisk,
-		writes: writeQueue{acceptorState: config.AcceptorState, storedAcceptorState: config.AcceptorState, finishedAt: now},
-		peers:  map[string]*peer{}, ownAddresses: map[string]bool{}, controller: controllerReplica{state: config.ControllerState},
+	r := &Replica{
+		config: config, tokenDigest: digest[:], now: now, startedAt: now, writes: writeQueue{finishedAt: now}, peers: newPeerTable(),
+		identity: config.Stored.Identity, hardState: config.Stored.HardState, founding: founding{err: errElecting},
 	}
-	replica.voterID = replica.generateID()
-	replica.advance()
-	return replica
+	r.config.Stored, r.config.Imported = Stored{}, nil
+	diskState := min(config.DiskState, r.identity.GetDiskState())
+	isLost := config.DiskState == consensuspb.DiskState_DISK_STATE_LOST
+	isResumed := config.DiskState == consensuspb.DiskState_DISK_STATE_INTACT && r.identity != nil
+	if snapshot := config.Stored.Snapshot; snapshot != nil {
+		var err error
+		if r.log, err = decodeLog(snapshot, config.Stored.Entries, config.VerifyRecord); err != nil {
+			config.Logger.Warn("log is damaged; the member will catch up as with an empty disk", "error", err)
+			r.log, isLost, isResumed = nil, true, false
+			r.writes.replaceLog(nil)
+		}
+	} else if r.identity == nil && config.Imported != nil {
+		r.importState(config.Imported)
+		diskState, isLost = max(config.DiskState, consensuspb.DiskState_DISK_STATE_UNVERIFIED), false
+	}
+	switch {
+	case !isResumed && isLost:
+		r.forgetAcknowledgements()
+	case !isResumed:
+		r.becomeIdle(diskState)
+	case r.identity.GetClusterId() != 0:
+		r.startVoter()
+	}
+	r.publishState()
+	r.advance()
+	return r
+}
+
+// importState makes state a log whose members are the trackers of its head.
+func (r *Replica) importState(state *State) {
+	state.configuration = &consensuspb.Configuration{Voters: listTrackerVoters(state.Head)}
+	snapshot := newSnapshot(state, 1, 1)
+	r.log = newLog(snapshot, state, r.config.VerifyRecord)
+	r.writes.replaceLog(snapshot)
 }
 
 // generateID avoids 0 and the highest values, which Raft reserves.
 func (r *Replica) generateID() uint64 { return 1 + r.config.Random.Uint64N(1<<63) }
 
+func (r *Replica) isTracker() bool { return r.config.NodeName == "" }
+
+func (r *Replica) editIdentity(edit func(next *consensuspb.Identity)) {
+	r.identity = proto.CloneOf(r.identity)
+	edit(r.identity)
+	r.writes.version++
+}
+
+// becomeIdle takes a new voter ID, and keeps the log. That is always safe, since to the other voters it is a permanent crash.
+func (r *Replica) becomeIdle(diskState consensuspb.DiskState) {
+	commitIndex := uint64(0)
+	if r.identity.GetOwnsLog() {
+		commitIndex = r.hardState.GetCommit()
+	}
+	if r.log != nil {
+		r.log.applyUntil(commitIndex)
+	}
+	next := &consensuspb.Identity{VoterId: r.generateID(), DiskState: diskState, MaxTerm: max(r.identity.GetMaxTerm(), r.hardState.GetTerm())}
+	if earlier := r.identity.GetEarlierIds(); r.identity.GetDiskState() == consensuspb.DiskState_DISK_STATE_LOST {
+		next.EarlierIds = slices.Concat(earlier[max(0, len(earlier)+1-maxEarlierIDCount):], []uint64{r.identity.GetVoterId()})
+	}
+	r.identity = next
+	r.voter, r.node, r.hardState, r.writes.responses = nil, nil, &raftpb.HardState{}, nil
+	if r.writes.version++; r.log != nil { // The commit index ends with the voter, so the snapshot takes over what it covered.
+		snapshot, _ := r.log.Snapshot() // The applied entry has a term.
+		r.writes.addToLog(snapshot, nil)
+	}
+}
+
+// forgetAcknowledgements is becomeIdle for a disk that may lack what it has acknowledged under any of its IDs.
+func (r *Replica) forgetAcknowledgements() {
+	r.becomeIdle(consensuspb.DiskState_DISK_STATE_LOST)
+	r.editIdentity(func(next *consensuspb.Identity) { next.EarlierIds = nil })
+}
+
+func (r *Replica) leaveCluster(reason string) {
+	r.config.Logger.Info("left the cluster", "reason", reason)
+	r.becomeIdle(r.identity.GetDiskState())
+	r.publishState()
+}
+
+// deleteLog makes the process idle, as with an empty disk.
+func (r *Replica) deleteLog(reason string) {
+	r.config.Logger.Info("deleted the log of the tracker group", "reason", reason)
+	r.log = nil
+	r.forgetAcknowledgements()
+	r.writes.replaceLog(nil)
+}
+
 // Tick advances the timeouts.
 func (r *Replica) Tick(now time.Time) {
 	r.now = now
-	if r.cluster != nil {
-		r.cluster.node.Tick()
-		r.updateOriginError(r.cluster.joinedAt)
-	}
-	if r.memberChange.previousAddresses != nil && r.CheckWritable() == nil && r.config.HasCopies(r.memberChange.position) {
-		r.memberChange = memberChange{}
+	r.peers.expireCallers(now)
+	if r.node != nil && r.CheckDisk() == nil {
+		r.tickVoter()
 	}
 	r.advance()
+	r.reviewMembers()
 }
 
-// advance does whatever the last input has made possible.
-func (r *Replica) advance() {
-	// A process that was running before its group was formed has lost nothing, even if it has yet to join.
-	if r.firstRecord != nil && r.GetNewest().Includes(r.firstRecord) {
-		r.isCurrent, r.mayHaveOldDisk = true, false
-	}
-	if r.offer != nil && (r.now.Sub(r.offeredAt) > offerTimeout || !r.CanCommit(r.offer)) {
-		r.offer = nil
-	}
-	if r.cluster != nil {
-		r.replaceVoter()
-		r.runCluster()
-	}
-	if r.trackMembers(); r.cluster == nil {
-		r.tryBootstrap()
-	}
-	r.mayHaveOldDisk = r.mayHaveOldDisk && (!r.IsDiskCurrent() || r.CheckAcceptsRecords() != nil)
-	r.updateLeaderSince()
-}
-
-func (r *Replica) isChildOfNewest(child *record.Record) bool {
-	return child.State.ParentDigest == r.GetNewest().GetDigest()
-}
-
-// CanCommit reports whether proposed may follow the newest record.
-func (r *Replica) CanCommit(proposed *record.Record) bool { return canFollow(proposed, r.GetNewest()) }
-
-// canFollow allows that a recovery has several parents, and any that are above newest.
-func canFollow(proposed, newest *record.Record) bool {
-	if proposed.State.Action == record.ActionRecoverGroup {
-		return proposed.Digest != newest.GetDigest() && proposed.Includes(newest)
-	}
-	return proposed.State.ParentDigest == newest.GetDigest()
-}
-
-// Propose tries once to commit proposed. It is safe to repeat, at any member: the
-// outcome shows in the ledger, where at most one child of a record ever appears.
-func (r *Replica) Propose(now time.Time, proposed *record.Record) {
-	if r.now = now; r.GetNewest() == nil && r.CanCommit(proposed) && proposed.State.Action == record.ActionFormGroup {
-		r.firstRecord = proposed
-	}
+// reviewMembers acts on the statuses of the peers, and on the time.
+func (r *Replica) reviewMembers() {
+	r.expireOffer()
+	r.checkMembership()
 	switch {
-	case !r.CanCommit(proposed):
-	case proposed.State.Trackers.ID != r.GetNewest().GetState().Trackers.ID:
-		r.acceptOffer(proposed)
-	case r.cluster != nil && r.cluster.originError == nil && !r.isProposalRedundant(proposed):
-		_ = r.cluster.node.Propose(proposed.EncodePatch(r.GetNewest())) // dropped while there is no leader
+	case r.CheckDisk() != nil:
+	case r.isLeader():
+		r.leadMembers()
+	case !r.hasLeader():
+		r.tryFounding()
+	}
+	if r.CheckWritable() == nil {
+		r.adoptLedger()
 	}
 	r.advance()
 }
 
-// AddCommitted stores a record, which may be nil, that another member has committed.
-func (r *Replica) AddCommitted(now time.Time, committed *record.Record) {
-	r.now = now
-	r.storeCommitted(committed)
-	r.advance()
-}
-
-// acceptOffer keeps the first of concurrent offers, so that this process counts towards one group.
-func (r *Replica) acceptOffer(offered *record.Record) {
-	if r.offer == nil {
-		r.offer = offered
-		if r.isRecovering() && r.cluster != nil {
-			r.leaveCluster("an operator is recovering the group")
-		}
-	}
-	if r.offer.Digest == offered.Digest {
-		r.offeredAt = r.now
-	}
-}
-
-func (r *Replica) isRecovering() bool {
-	return r.offer != nil && r.offer.State.Action == record.ActionRecoverGroup
-}
-
-// ListAddresses returns the addresses of the members, which the owner polls. The caller must not modify them.
-func (r *Replica) ListAddresses() []string {
-	if r.offer != nil {
-		return r.offer.State.Trackers.Addresses
-	}
-	return r.GetNewest().GetState().Trackers.Addresses
-}
-
-// findOwnAddress returns the first address of a member that leads to this process.
-func (r *Replica) findOwnAddress() (address string, isMember bool) {
-	addresses := r.ListAddresses()
-	if index := slices.IndexFunc(addresses, func(address string) bool { return r.ownAddresses[address] }); index >= 0 {
-		return addresses[index], true
-	}
-	return "", false
-}
-
-// StartRead asks the leader to confirm that it still leads. Once IsReadFinished
-// reports true for the result, the ledger holds every record committed before the call.
-// A request can be lost, so callers repeat it and keep the first result.
-func (r *Replica) StartRead(now time.Time) (readID uint64) {
-	r.now = now
-	r.startedReadID++
-	if r.cluster != nil {
-		r.cluster.node.ReadIndex(encodeReadContext(r.voterID, r.startedReadID))
-	}
-	r.advance()
-	return r.startedReadID
-}
-
-// IsReadFinished reports whether the read with readID, or a later one, is confirmed.
-func (r *Replica) IsReadFinished(readID uint64) bool { return r.finishedReadID >= readID }
-
-// GetPending returns the child of the newest record that this member has accepted, or nil.
-// It may have been committed without this member's knowledge.
-func (r *Replica) GetPending() *record.Record { return r.decodePending(r.writes.acceptorState) }
-
-func (r *Replica) decodePending(acceptorState *consensuspb.AcceptorState) *record.Record {
-	pending := r.decodeRecord(acceptorState.GetPendingEnvelope())
-	if pending == nil || !r.isChildOfNewest(pending) {
+// getState returns the applied state, or nil. It may be that of an earlier cluster.
+func (r *Replica) getState() *State {
+	if r.log == nil {
 		return nil
 	}
-	return pending
+	return r.log.state
 }
 
-// decodeRecord returns nil for an empty or invalid envelope. encoded may also be a patch against one of bases.
-func (r *Replica) decodeRecord(encoded []byte, bases ...*record.Record) *record.Record {
-	envelope, err := record.ApplyPatch(encoded, bases...)
-	if err != nil || len(envelope) == 0 {
+func (r *Replica) getConfiguration() *consensuspb.Configuration {
+	if r.log == nil {
 		return nil
 	}
-	verified, err := r.config.VerifyRecord(envelope)
-	if err != nil {
-		r.config.Logger.Warn("record from a member refused", "error", err)
+	return r.log.state.configuration
+}
+
+// getHead returns the last record of the applied state, or nil.
+func (r *Replica) getHead() *record.Record {
+	if r.log == nil {
+		return nil
 	}
-	return verified
+	return r.log.state.Head
+}
+
+// GetNewest returns the highest record that is known to be committed, whether the ledger has stored it or not.
+func (r *Replica) GetNewest() *record.Record {
+	if newest := r.config.Ledger.GetNewest(); r.published == nil || !r.published.Includes(newest) {
+		return newest
+	}
+	return r.published
+}
+
+// publishState passes the whole state to the owner, if it is committed.
+func (r *Replica) publishState() {
+	if r.log != nil && r.log.isEstablished() {
+		r.publishHead()
+		r.config.OnMembers(r.log.state.Members.ListChanges(0))
+	}
+}
+
+func (r *Replica) publishHead() {
+	if head := r.getHead(); head != r.published {
+		r.published = head
+		r.config.OnRecord(head)
+	}
 }

@@ -1,9 +1,25 @@
 package consensus
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
 )
+
+// Errors of CheckWritable.
+var (
+	ErrNoGroup   = errors.New("the fleet has no tracker group yet; the first command that changes the fleet forms it")
+	ErrNotMember = errors.New("the tracker is not a member of the group")
+)
+
+func newNotMemberError(signed *record.Record) error {
+	return fmt.Errorf("%w, whose members are %s", ErrNotMember, strings.Join(signed.State.Trackers.Addresses, ", "))
+}
 
 // Role is the part that a member has in its group, as another member sees it.
 type Role string
@@ -20,68 +36,105 @@ const (
 // Member describes one member of the group.
 type Member struct {
 	Address string
-	Role    Role
-	IsSelf  bool
+	// NodeName is empty for a tracker.
+	NodeName           string
+	Role               Role
+	IsSelf, HasWebhook bool
 }
 
-// ListMembers describes the members in the order of their addresses.
-func (r *Replica) ListMembers() []Member {
-	var members []Member
-	for _, address := range r.ListAddresses() {
-		member := Member{Address: address, Role: RoleUnreachable, IsSelf: r.ownAddresses[address]}
-		if member.IsSelf {
-			member.Role = getRole(r.getStatus())
-		} else if known := r.findPeer(address); known != nil {
-			member.Role = getRole(known.status)
+// ListMembers describes the trackers that the newest record names, in the order of their addresses, and the nodes that vote.
+func (r *Replica) ListMembers() (trackers, nodes []Member) {
+	configuration := r.getConfiguration()
+	if getGroupID(r.getHead()) != getGroupID(r.GetNewest()) {
+		configuration = nil
+	}
+	for _, named := range listTrackerVoters(cmp.Or(r.founding.offer, r.GetNewest())) {
+		trackers = append(trackers, r.describeMember(cmp.Or(findVoter(configuration.GetVoters(), named), named)))
+	}
+	for _, voter := range configuration.GetVoters() {
+		if voter.GetNodeName() != "" {
+			nodes = append(nodes, r.describeMember(voter))
 		}
-		members = append(members, member)
 	}
-	return members
+	return trackers, nodes
 }
 
-func getRole(status *consensuspb.Status) Role {
-	switch {
-	case status.GetIsLeader():
-		return RoleLeader
-	case status.GetIsVoting():
-		return RoleFollower
-	default:
-		return RoleWaiting
+func (r *Replica) describeMember(voter *consensuspb.Voter) Member {
+	member := Member{Address: r.resolveAddress(voter), NodeName: voter.GetNodeName(), Role: RoleUnreachable, IsSelf: r.isSelf(voter)}
+	var status *consensuspb.Status
+	if known := r.findPeer(voter); member.IsSelf {
+		status = r.getStatus()
+	} else if known != nil {
+		status = known.status
 	}
+	switch member.HasWebhook = status.GetHasWebhook(); {
+	case status.GetIsLeader():
+		member.Role = RoleLeader
+	case status.GetIsVoting():
+		member.Role = RoleFollower
+	case status != nil:
+		member.Role = RoleWaiting
+	}
+	return member
 }
 
 // CheckWritable returns why this member has no working cluster now, or nil.
 func (r *Replica) CheckWritable() error {
+	if err := r.CheckDisk(); err != nil {
+		return err
+	}
+	newest := cmp.Or(r.founding.offer, r.GetNewest())
 	switch {
-	case r.cluster == nil:
-		return r.bootstrapError
-	case r.hasLeader() && r.cluster.log.appliedIndex > adoptedEntryIndex &&
-		r.config.Ledger.GetNewest().GetState().Trackers.ID == r.cluster.log.head.GetState().Trackers.ID:
+	case r.hasLeader() && r.isCaughtUp():
 		return nil
-	default:
+	case r.hasLeader():
 		return errElecting
+	case !newest.HasGroup():
+		return ErrNoGroup
+	case r.isTracker() && !slices.ContainsFunc(r.listKnownMembers(), r.isSelf):
+		return newNotMemberError(newest)
+	default:
+		return r.founding.err
 	}
 }
 
-// Outcome is what a committed record proves about a proposed record.
-type Outcome int
-
-// The outcomes of a proposal.
-const (
-	OutcomeUndecided Outcome = iota
-	OutcomeCommitted
-	// OutcomeRejected means that another child of its parent is committed.
-	OutcomeRejected
-)
-
-// FindOutcome returns what the committed record newest, which may be nil, proves about proposed, a child of parent.
-func FindOutcome(newest, parent, proposed *record.Record) Outcome {
-	switch {
-	case newest.DescendsFrom(proposed):
-		return OutcomeCommitted
-	case newest.HasGroup() && newest.Includes(parent) && !canFollow(proposed, newest):
-		return OutcomeRejected
-	default:
-		return OutcomeUndecided
+// isCaughtUp reports whether a voter has applied an entry of its leader. In a cluster that
+// awaits members, it also leaves the nodes time to supply a record that the log lacks.
+func (r *Replica) isCaughtUp() bool {
+	if !r.identity.GetOwnsLog() || !r.log.isEstablished() || getGroupID(r.getHead()) != getGroupID(r.GetNewest()) {
+		return false
 	}
+	appliedTerm, _ := r.log.Term(r.log.appliedIndex) // The applied entry has a term.
+	return appliedTerm == r.hardState.GetTerm() && (len(r.getConfiguration().GetAwaited()) == 0 || r.now.Sub(r.joinedAt) > 2*adoptionDelay)
+}
+
+// CheckAcceptsRecords is CheckWritable, and an error while the cluster awaits members.
+func (r *Replica) CheckAcceptsRecords() error {
+	if err := r.CheckWritable(); err != nil {
+		return err
+	}
+	if awaited := r.getConfiguration().GetAwaited(); len(awaited) > 0 {
+		return newAbsenceError(awaited)
+	}
+	return nil
+}
+
+// HasLog reports whether this process holds a log, or is about to receive one.
+func (r *Replica) HasLog() bool { return r.log != nil || r.node != nil }
+
+// HasLostDisk reports whether the disk was empty or restored, and has not caught up since.
+func (r *Replica) HasLostDisk() bool {
+	return r.identity.GetDiskState() == consensuspb.DiskState_DISK_STATE_LOST
+}
+
+// GetPending returns the child of the newest record that this member has accepted, or nil.
+// It may have been committed without this member's knowledge.
+func (r *Replica) GetPending() *record.Record {
+	if r.log == nil {
+		return nil
+	}
+	if last := r.log.findLastRecord(); last.State.ParentDigest == r.GetNewest().GetDigest() && getGroupID(last) == getGroupID(r.GetNewest()) {
+		return last
+	}
+	return nil
 }

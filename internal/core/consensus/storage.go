@@ -1,140 +1,147 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"rackswarm/internal/core/consensus/consensuspb"
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/durable"
 )
+
+// Stored is the content of a member's disk. Its messages are immutable.
+type Stored struct {
+	Identity  *consensuspb.Identity
+	HardState *raftpb.HardState
+	Snapshot  *raftpb.Snapshot // nil without a log
+	Entries   []*raftpb.Entry  // those after Snapshot
+}
+
+// Write is a change of a Stored, which must be atomic. One without an Identity changes nothing, and only tests the disk.
+type Write struct {
+	Identity  *consensuspb.Identity
+	HardState *raftpb.HardState
+	// DeletesLog deletes the snapshot and every entry, before the remaining fields apply.
+	DeletesLog bool
+	// Snapshot, unless it is nil, replaces the stored one and the entries up to its index.
+	Snapshot *raftpb.Snapshot
+	// Entries replace those from the first one's index on.
+	Entries []*raftpb.Entry
+}
+
+// Apply returns s after write. It specifies what a disk does, and serves as one in simulations.
+func (s Stored) Apply(write *Write) Stored {
+	if write.Identity == nil {
+		return s
+	}
+	if s.Identity, s.HardState = write.Identity, write.HardState; write.DeletesLog {
+		s.Snapshot, s.Entries = nil, nil
+	}
+	if write.Snapshot != nil {
+		s.Snapshot = write.Snapshot
+	}
+	s.Entries = mergeEntries(s.Snapshot, s.Entries, write.Entries)
+	return s
+}
+
+// mergeEntries returns the entries after snapshot, which may be nil, once added has replaced the end of previous.
+func mergeEntries(snapshot *raftpb.Snapshot, previous, added []*raftpb.Entry) []*raftpb.Entry {
+	if len(added) > 0 {
+		previous = slices.DeleteFunc(slices.Clone(previous), func(entry *raftpb.Entry) bool { return entry.GetIndex() >= added[0].GetIndex() })
+	}
+	return slices.DeleteFunc(slices.Concat(previous, added), func(entry *raftpb.Entry) bool { return entry.GetIndex() <= snapshot.GetMetadata().GetIndex() })
+}
 
 // writeQueue holds what a Replica has yet to make durable. The owner performs the
 // writes, so that a slow disk delays acknowledgements but no heartbeat or election.
 // A write that takes durable.WriteTimeout counts as failed until it finishes.
 type writeQueue struct {
-	records []*record.Record // committed, in ascending order
-	// acceptorState is the latest, and storedAcceptorState the one on the disk. Both are immutable.
-	acceptorState, storedAcceptorState *consensuspb.AcceptorState
-
-	// version counts the changes to records and acceptorState.
+	next Write // the changes that no write has started
+	// version counts the changes that must be durable before the responses that follow them.
 	version, storedVersion uint64
-	started                *writeBatch // nil unless a write is in progress
-	err                    error       // of the last write
-	finishedAt             time.Time   // of the last write or probe
-	continuations          []continuation
+	storedCommit           uint64
+
+	started        *Write // the write in progress, or the one that has failed
+	startedVersion uint64
+	startedAt      time.Time // zero unless a write is in progress
+	finishedAt     time.Time
+	duration       time.Duration // of the last write
+	err            error         // of the last write
+	responses      []heldResponse
 }
 
-type writeBatch struct {
-	records       []*record.Record
-	acceptorState *consensuspb.AcceptorState
-	version       uint64
-	startedAt     time.Time
-}
-
-// continuation is a step of the current cluster that must wait until version is durable.
-type continuation struct {
+// heldResponse is a Raft message that waits until version is durable.
+type heldResponse struct {
 	version uint64
-	run     func()
+	message *raftpb.Message
 }
 
 func (q *writeQueue) isEmpty() bool { return q.storedVersion == q.version }
 
-func (q *writeQueue) setAcceptorState(acceptorState *consensuspb.AcceptorState) {
-	if !proto.Equal(acceptorState, q.acceptorState) {
-		q.acceptorState, q.version = acceptorState, q.version+1
-	}
+// replaceLog queues snapshot, which may be nil, as the whole log.
+func (q *writeQueue) replaceLog(snapshot *raftpb.Snapshot) {
+	q.next, q.version = Write{DeletesLog: true, Snapshot: snapshot}, q.version+1
 }
 
-// runWhenStored calls run once everything in the queue is durable.
-func (q *writeQueue) runWhenStored(run func()) {
-	if q.isEmpty() {
-		run()
-	} else {
-		q.continuations = append(q.continuations, continuation{q.version, run})
+// addToLog queues a snapshot of the same log, or entries. Either may be nil.
+func (q *writeQueue) addToLog(snapshot *raftpb.Snapshot, entries []*raftpb.Entry) {
+	if snapshot != nil {
+		q.next.Snapshot = snapshot
 	}
+	q.next.Entries, q.version = mergeEntries(q.next.Snapshot, q.next.Entries, entries), q.version+1
 }
 
-// GetNewest returns the highest record that is known to be committed, stored or not.
-func (r *Replica) GetNewest() *record.Record {
-	newest := r.config.Ledger.GetNewest()
-	if queued := r.writes.records; len(queued) > 0 {
-		return record.SelectNewer(newest, queued[len(queued)-1])
+// measureLatency returns how long the last write took, or the running one has taken if that is longer.
+func (q *writeQueue) measureLatency(now time.Time) time.Duration {
+	if q.startedAt.IsZero() {
+		return q.duration
 	}
-	return newest
+	return max(q.duration, now.Sub(q.startedAt))
 }
 
-// storeCommitted queues committed, which may be nil, for the ledger if it descends from the newest record.
-func (r *Replica) storeCommitted(committed *record.Record) {
-	switch newest := r.GetNewest(); {
-	case newest.Includes(committed):
-	case committed.Includes(newest):
-		r.writes.records, r.writes.version = append(r.writes.records, committed), r.writes.version+1
-	default:
-		_ = r.config.Ledger.DetectFork(committed) // the ledger reports it
-	}
-}
-
-// CheckDisk returns why this process cannot store records, and so must not vote, or nil.
+// CheckDisk returns why this process cannot store its log, and so takes no part in its cluster, or nil.
 func (r *Replica) CheckDisk() error {
 	err := r.writes.err
-	if started := r.writes.started; started != nil && r.now.Sub(started.startedAt) > durable.WriteTimeout {
+	if startedAt := r.writes.startedAt; !startedAt.IsZero() && r.now.Sub(startedAt) > durable.WriteTimeout {
 		err = durable.ErrWriteTimeout
 	}
 	if err != nil {
-		return fmt.Errorf("the tracker cannot store records: %w", err)
+		return fmt.Errorf("the member cannot store its log: %w", err)
 	}
 	return nil
 }
 
-// StartWrite returns the next write, or nil. The owner calls it after every input. It runs
+// StartWrite returns the next write, or nil. The owner calls it after every input. It performs
 // the write concurrently with further inputs, and passes the result to FinishWrite.
-func (r *Replica) StartWrite() (write func() error) {
+func (r *Replica) StartWrite() *Write {
 	queue := &r.writes
 	idleTime := r.now.Sub(queue.finishedAt)
-	if queue.started != nil || queue.isEmpty() && idleTime < probeInterval || queue.err != nil && idleTime < retryInterval {
+	isProbeDue := idleTime >= probeInterval && (r.node != nil || r.isTracker())
+	switch {
+	case !queue.startedAt.IsZero(), queue.err != nil && idleTime < retryInterval:
+		return nil
+	case queue.err != nil: // The failed write is repeated.
+	case !queue.isEmpty(), isProbeDue && queue.storedCommit != r.hardState.GetCommit():
+		write := queue.next
+		write.Identity, write.HardState = r.identity, r.hardState
+		queue.started, queue.startedVersion, queue.storedCommit, queue.next = &write, queue.version, r.hardState.GetCommit(), Write{}
+	case isProbeDue:
+		queue.started = &Write{}
+	default:
 		return nil
 	}
-	batch := &writeBatch{records: slices.Clone(queue.records), acceptorState: queue.acceptorState, version: queue.version, startedAt: r.now}
-	queue.started = batch
-	config, isAcceptorStateChanged := r.config, batch.acceptorState != queue.storedAcceptorState
-	if queue.isEmpty() {
-		return func() error {
-			config.ProbeDisk()
-			return nil
-		}
-	}
-	return func() error {
-		// The acceptor state may have dropped a pending record that is among the committed ones.
-		for _, committed := range batch.records {
-			if _, err := config.Ledger.Accept(committed.Envelope); err != nil && !errors.Is(err, record.ErrForked) {
-				return err
-			}
-		}
-		if isAcceptorStateChanged {
-			return config.StoreAcceptorState(batch.acceptorState)
-		}
-		return nil
-	}
+	queue.startedAt = r.now
+	return queue.started
 }
 
-// FinishWrite applies the result of the last write. After an error the
-// process leaves its cluster, and joins none until a retry succeeds.
+// FinishWrite applies the result of the last write.
 func (r *Replica) FinishWrite(now time.Time, err error) {
-	r.now = now
-	queue, batch := &r.writes, r.writes.started
-	queue.started, queue.err, queue.finishedAt = nil, err, now
+	queue := &r.writes
+	r.now, queue.duration, queue.startedAt, queue.finishedAt, queue.err = now, now.Sub(queue.startedAt), time.Time{}, now, err
 	if err == nil {
-		queue.records, queue.storedAcceptorState, queue.storedVersion = queue.records[len(batch.records):], batch.acceptorState, batch.version
-		for len(queue.continuations) > 0 && queue.continuations[0].version <= batch.version {
-			next := queue.continuations[0]
-			queue.continuations = queue.continuations[1:]
-			next.run()
-		}
+		queue.started, queue.storedVersion = nil, queue.startedVersion
 	}
 	r.advance()
 }

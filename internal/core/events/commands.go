@@ -30,17 +30,18 @@ func (x *Index) ListNewCommands(history []*record.Record, expiredPosition record
 	return commands
 }
 
-// HasCommand reports whether x has the event of the record with position and digestPrefix.
-func (x *Index) HasCommand(position record.Position, digestPrefix uint32) bool {
-	return x.ids[formatCommandID(position, digestPrefix)]
+// newCommandEvent returns the event of signed. parent is nil if it is not known.
+func (x *Index) newCommandEvent(signed, parent *record.Record) *Event {
+	event := describeCommand(formatCommandID(signed.State.Position, signed.GetDigestPrefix()), signed, parent)
+	if prefix, hasPrevious := signed.GetPreviousCommandPrefix(); hasPrevious && parent == nil && !x.commandSuffixes[formatCommandSuffix(prefix)] {
+		event.MissingCommand = formatCommandSuffix(prefix)
+	}
+	return event
 }
 
 func formatCommandID(position record.Position, digestPrefix uint32) string {
 	return position.String() + "-" + formatCommandSuffix(digestPrefix)
 }
-
-// DetailVotersReplaced is the Detail of the second record of a command that has changed the voters.
-const DetailVotersReplaced = "the change of voters is complete"
 
 // describeCommand returns the event of signed. previous is the record of the preceding command, or nil if that is not stored.
 func describeCommand(id string, signed, previous *record.Record) *Event {
@@ -55,8 +56,6 @@ func describeCommand(id string, signed, previous *record.Record) *Event {
 		event.Release, event.ManifestDigest = release.Name, release.ManifestDigest.String()
 	}
 	switch plan := state.GetChannel(state.ActionChannel).GetPlan(); {
-	case state.Action == record.ActionConfirm && state.VotersPosition == state.Position && state.PreviousVoters.IsEmpty():
-		event.Detail = DetailVotersReplaced
 	case state.Action == record.ActionConfirm:
 		event.Detail = "the command changed nothing"
 	case state.Action == record.ActionRotateKey:

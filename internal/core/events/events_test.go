@@ -1,7 +1,6 @@
 package events
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func listIDs(listed []*Event) (ids []string) {
@@ -111,21 +109,4 @@ func TestSkippedStepsAreLoggedForTheActiveRelease(t *testing.T) {
 func TestLineEscapesControlCharacters(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, (&Event{Type: TypeServerFailed, Detail: "a\n\x1b[2J"}).FormatLine(), `a\n\x1b[2J`)
-}
-
-func TestNewLeaderRecordsARolloutThatStartedAndEndedBeforeItsFirstView(t *testing.T) {
-	t.Parallel()
-	first, second := record.Position{Generation: 1, Sequence: 2}, record.Position{Generation: 1, Sequence: 4}
-	fleet := record.State{Position: second, Channels: map[string]record.Channel{"llm": {Active: &record.Release{Name: "v2", Position: second}}}}
-	state := rollout.State{Version: 3, RecordPosition: second, Channels: map[string]rollout.Channel{"llm": {Rollouts: []*rollout.Rollout{
-		{Position: first, ReleaseName: "v1", Result: rollout.ResultSucceeded}, {Position: second, ReleaseName: "v2"},
-	}}}}
-	index := NewIndex()
-	index.AddEvent(&Event{ID: "1.2-00000000", Type: TypeCommand, Position: first, Channel: "llm", Release: "v1"})
-	listed := index.ListRolloutEvents(state, fleet)
-	require.True(t, slices.ContainsFunc(listed, func(event *Event) bool { return event.Type == TypeRolloutStarted && event.Release == "v2" }))
-	isRecorded := slices.ContainsFunc(listed, func(event *Event) bool {
-		return event.Type == TypeRolloutSucceeded && event.Release == "v1" || event.Type == TypeGap
-	})
-	knownissue.ExpectFailure(t, "a rollout that starts and is replaced while the leader's disk hangs has neither events nor a gap", !isRecorded)
 }

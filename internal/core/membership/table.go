@@ -73,6 +73,15 @@ func (t *Table) FindMember(name string) (topology.Member, bool) {
 // FindEntry returns the entry of name, which may be a tombstone, or nil.
 func (t *Table) FindEntry(name string) *trackerpb.Member { return t.entries[name].member }
 
+// Includes reports whether merging member would change nothing.
+func (t *Table) Includes(member *trackerpb.Member) bool {
+	if member.IsEphemeral() && member.GetShardEpoch() != t.findShard(member.GetName()).epoch {
+		return t.PrecedesCompaction(member)
+	}
+	current, isKnown := t.entries[member.GetName()]
+	return isKnown && compareEntries(entry{member: member, hash: hashEntry(member)}, current) <= 0
+}
+
 // IsRemoved reports whether the entry of name is a tombstone.
 func (t *Table) IsRemoved(name string) bool { return t.entries[name].member.GetIsRemoved() }
 

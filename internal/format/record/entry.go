@@ -14,7 +14,6 @@ type Entry struct {
 	Action        Action
 	ActionChannel string
 	IsProvisional bool
-	HasVoters     bool
 	EnvelopeSize  int
 
 	groupID        uint64
@@ -38,7 +37,7 @@ func newEntry(r *Record, verifier *Verifier) *Entry {
 	state := &r.State
 	entry := &Entry{
 		Position: state.Position, Digest: r.Digest, Action: state.Action, ActionChannel: state.ActionChannel, IsProvisional: r.IsProvisional(), EnvelopeSize: len(r.Envelope),
-		HasVoters: !state.Voters.IsEmpty(), groupID: state.Trackers.ID, revokedSerials: r.RevokedSerials, encoded: r.Envelope, verifier: verifier, decoded: weak.Make(r),
+		groupID: state.Trackers.ID, revokedSerials: r.RevokedSerials, encoded: r.Envelope, verifier: verifier, decoded: weak.Make(r),
 	}
 	if state.ParentDigest != (Digest{}) {
 		entry.predecessors = []uint32{state.ParentDigest.getPrefix()}

@@ -72,11 +72,9 @@ type State struct {
 	Trackers TrackerGroup
 	// CordonedNames are the servers that activate only rollbacks, distinct and in ascending order.
 	CordonedNames []string
-	Voters        Voters
-	// PreviousVoters are those that the record at VotersPosition has replaced. They are
-	// empty once a command has found that a quorum of those has stored that record.
-	PreviousVoters Voters
-	VotersPosition Position
+	// These have no effect; see type Voters.
+	Voters, PreviousVoters Voters
+	VotersPosition         Position
 	// SettingsPosition is that of the last record that changed Limits or CordonedNames. In version 4 it is Position, and earlier zero.
 	SettingsPosition Position
 	// SelectedHistoryID is that of the history that the last recovery has selected among several, or zero.

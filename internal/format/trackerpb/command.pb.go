@@ -11,7 +11,6 @@ package trackerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	recordpb "rackswarm/internal/format/record/recordpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -216,15 +215,10 @@ type Head struct {
 	IsMinority bool `protobuf:"varint,8,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
 	// Describe the other histories to an operator.
 	Warnings []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	// The voters that a recovery should name, and also any other child of the newest record if can_replace_voters is set.
-	Voters           *recordpb.Voters `protobuf:"bytes,31,opt,name=voters,proto3" json:"voters,omitempty"`
-	CanReplaceVoters bool             `protobuf:"varint,32,opt,name=can_replace_voters,json=canReplaceVoters,proto3" json:"can_replace_voters,omitempty"`
 	// A child of the newest record, other than a recovery, should have is_recovery_accepted.
 	IsRecoveryAccepted bool `protobuf:"varint,33,opt,name=is_recovery_accepted,json=isRecoveryAccepted,proto3" json:"is_recovery_accepted,omitempty"`
-	// The last named voters, if an earlier version has dropped them. They are the previous voters of a child that names any.
-	DroppedVoters *recordpb.Voters `protobuf:"bytes,34,opt,name=dropped_voters,json=droppedVoters,proto3" json:"dropped_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -320,32 +314,11 @@ func (x *Head) GetWarnings() []string {
 	return nil
 }
 
-func (x *Head) GetVoters() *recordpb.Voters {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
-func (x *Head) GetCanReplaceVoters() bool {
-	if x != nil {
-		return x.CanReplaceVoters
-	}
-	return false
-}
-
 func (x *Head) GetIsRecoveryAccepted() bool {
 	if x != nil {
 		return x.IsRecoveryAccepted
 	}
 	return false
-}
-
-func (x *Head) GetDroppedVoters() *recordpb.Voters {
-	if x != nil {
-		return x.DroppedVoters
-	}
-	return nil
 }
 
 // Process identifies a tracker process.
@@ -668,8 +641,10 @@ type SubmitRequest struct {
 	// Empty for the first record of a fleet.
 	ParentEnvelope []byte `protobuf:"bytes,2,opt,name=parent_envelope,json=parentEnvelope,proto3" json:"parent_envelope,omitempty"`
 	TrackerAddress string `protobuf:"bytes,3,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
-	// Answer once a majority of the members has committed the record, without waiting for a quorum.
-	SkipsQuorum   bool `protobuf:"varint,4,opt,name=skips_quorum,json=skipsQuorum,proto3" json:"skips_quorum,omitempty"`
+	// Answer once the record is committed, even while the group has yet to add members.
+	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// For a recovery: the content of a file of "trackers backup", or empty.
+	Backup        []byte `protobuf:"bytes,5,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,11 +700,18 @@ func (x *SubmitRequest) GetTrackerAddress() string {
 	return ""
 }
 
-func (x *SubmitRequest) GetSkipsQuorum() bool {
+func (x *SubmitRequest) GetIsProvisional() bool {
 	if x != nil {
-		return x.SkipsQuorum
+		return x.IsProvisional
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
 }
 
 type SubmitResponse struct {
@@ -790,7 +772,7 @@ var File_internal_format_trackerpb_command_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/command.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/voters.proto\x1a%internal/format/trackerpb/group.proto\x1a'internal/format/trackerpb/tracker.proto\"\x83\x02\n" +
+	"'internal/format/trackerpb/command.proto\x12\x14rackswarm.tracker.v1\x1a%internal/format/trackerpb/group.proto\x1a'internal/format/trackerpb/tracker.proto\"\x83\x02\n" +
 	"\vHeadRequest\x12O\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2-.rackswarm.tracker.v1.HeadRequest.ConsistencyR\vconsistency\x12'\n" +
 	"\x0ftracker_address\x18\x02 \x01(\tR\x0etrackerAddress\x12\x1f\n" +
@@ -803,7 +785,7 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x06Origin\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd8\x04\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb1\x03\n" +
 	"\x04Head\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1c.rackswarm.tracker.v1.OriginR\aorigins\x12!\n" +
@@ -814,11 +796,8 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x0fstray_envelopes\x18\a \x03(\fR\x0estrayEnvelopes\x12\x1f\n" +
 	"\vis_minority\x18\b \x01(\bR\n" +
 	"isMinority\x12\x1a\n" +
-	"\bwarnings\x18\t \x03(\tR\bwarnings\x123\n" +
-	"\x06voters\x18\x1f \x01(\v2\x1b.rackswarm.record.v1.VotersR\x06voters\x12,\n" +
-	"\x12can_replace_voters\x18  \x01(\bR\x10canReplaceVoters\x120\n" +
-	"\x14is_recovery_accepted\x18! \x01(\bR\x12isRecoveryAccepted\x12B\n" +
-	"\x0edropped_voters\x18\" \x01(\v2\x1b.rackswarm.record.v1.VotersR\rdroppedVotersJ\x04\b\x1e\x10\x1f\"\x19\n" +
+	"\bwarnings\x18\t \x03(\tR\bwarnings\x120\n" +
+	"\x14is_recovery_accepted\x18! \x01(\bR\x12isRecoveryAcceptedJ\x04\b\x1e\x10\x1f\"\x19\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
 	"\fProbeRequest\x12\x18\n" +
@@ -840,12 +819,13 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\x12$\n" +
 	"\x0ehas_disk_error\x18\x06 \x01(\bR\fhasDiskError\x12*\n" +
 	"\x11is_emptied_member\x18\x1e \x01(\bR\x0fisEmptiedMember\x12,\n" +
-	"\x12pinned_fleet_names\x18( \x03(\tR\x10pinnedFleetNames\"\xa0\x01\n" +
+	"\x12pinned_fleet_names\x18( \x03(\tR\x10pinnedFleetNames\"\xbc\x01\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12'\n" +
 	"\x0fparent_envelope\x18\x02 \x01(\fR\x0eparentEnvelope\x12'\n" +
-	"\x0ftracker_address\x18\x03 \x01(\tR\x0etrackerAddress\x12!\n" +
-	"\fskips_quorum\x18\x04 \x01(\bR\vskipsQuorum\"h\n" +
+	"\x0ftracker_address\x18\x03 \x01(\tR\x0etrackerAddress\x12%\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\x12\x16\n" +
+	"\x06backup\x18\x05 \x01(\fR\x06backup\"h\n" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\fis_committed\x18\x01 \x01(\bR\visCommitted\x12'\n" +
 	"\x0fnewest_envelope\x18\x02 \x01(\fR\x0enewestEnvelopeJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05B%Z#rackswarm/internal/format/trackerpbb\x06proto3"
@@ -878,21 +858,18 @@ var file_internal_format_trackerpb_command_proto_goTypes = []any{
 	(*SubmitResponse)(nil),       // 10: rackswarm.tracker.v1.SubmitResponse
 	(*Member)(nil),               // 11: rackswarm.tracker.v1.Member
 	(*GroupStatus)(nil),          // 12: rackswarm.tracker.v1.GroupStatus
-	(*recordpb.Voters)(nil),      // 13: rackswarm.record.v1.Voters
 }
 var file_internal_format_trackerpb_command_proto_depIdxs = []int32{
 	0,  // 0: rackswarm.tracker.v1.HeadRequest.consistency:type_name -> rackswarm.tracker.v1.HeadRequest.Consistency
 	11, // 1: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
 	12, // 3: rackswarm.tracker.v1.Head.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	13, // 4: rackswarm.tracker.v1.Head.voters:type_name -> rackswarm.record.v1.Voters
-	13, // 5: rackswarm.tracker.v1.Head.dropped_voters:type_name -> rackswarm.record.v1.Voters
-	3,  // 6: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 4: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_command_proto_init() }

@@ -88,7 +88,9 @@ type GroupMember struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// leader, follower, waiting or unreachable.
-	Role          string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// Empty for a tracker.
+	NodeName      string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *GroupMember) GetRole() string {
 	return ""
 }
 
+func (x *GroupMember) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
 var File_internal_format_trackerpb_group_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_group_proto_rawDesc = "" +
@@ -146,10 +155,11 @@ const file_internal_format_trackerpb_group_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2!.rackswarm.tracker.v1.GroupMemberR\amembers\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12'\n" +
 	"\x0fcommand_problem\x18\n" +
-	" \x01(\tR\x0ecommandProblem\";\n" +
+	" \x01(\tR\x0ecommandProblem\"X\n" +
 	"\vGroupMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04roleB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeNameB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
 
 var (
 	file_internal_format_trackerpb_group_proto_rawDescOnce sync.Once

@@ -45,8 +45,14 @@ const PathRelay = "/v5/tracker/relay"
 // PathHolders answers an origin's HoldersRequest.
 const PathHolders = "/v5/tracker/holders"
 
-// PathPoll is the call with which the members of a group exchange their status and newest record.
+// PathPoll is the call with which the members of a group exchange their status.
 const PathPoll = "/v3/tracker/poll"
+
+// PathNewest returns the newest record of a tracker or a node, on request with a confirmation by the group.
+const PathNewest = "/v7/tracker/newest"
+
+// PathBackup returns the content of a file of "trackers backup" to a GET request.
+const PathBackup = "/v7/tracker/backup"
 
 // ConfirmParameter in the query of PathStatus makes every node confirm its report.
 const ConfirmParameter = "confirm"
@@ -180,7 +186,3 @@ func NewRecords(history []*record.Entry, after record.Position) *Records {
 	}
 	return records
 }
-
-// SuspensionTimeout is the time for which a process must ignore a connection to count as suspended. It then
-// detects that itself, and no longer says that it is continuous.
-const SuspensionTimeout = 3 * time.Second

@@ -795,12 +795,10 @@ func (x *ControllerChange) GetIsIncomplete() bool {
 
 // ControllerEntry is an entry of the Raft log.
 type ControllerEntry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, change is the state that this member had before the cluster was formed.
-	ContributorAddress string            `protobuf:"bytes,1,opt,name=contributor_address,json=contributorAddress,proto3" json:"contributor_address,omitempty"`
-	Change             *ControllerChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Change        *ControllerChange      `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerEntry) Reset() {
@@ -833,13 +831,6 @@ func (*ControllerEntry) Descriptor() ([]byte, []int) {
 	return file_internal_format_trackerpb_rollout_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ControllerEntry) GetContributorAddress() string {
-	if x != nil {
-		return x.ContributorAddress
-	}
-	return ""
-}
-
 func (x *ControllerEntry) GetChange() *ControllerChange {
 	if x != nil {
 		return x.Change
@@ -849,12 +840,11 @@ func (x *ControllerEntry) GetChange() *ControllerChange {
 
 // ControllerSnapshot is the result of the applied ControllerEntry values of a cluster.
 type ControllerSnapshot struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	State                *ControllerChange      `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	ContributorAddresses []string               `protobuf:"bytes,2,rep,name=contributor_addresses,json=contributorAddresses,proto3" json:"contributor_addresses,omitempty"`
-	IsStarted            bool                   `protobuf:"varint,3,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         *ControllerChange      `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	IsStarted     bool                   `protobuf:"varint,3,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerSnapshot) Reset() {
@@ -890,13 +880,6 @@ func (*ControllerSnapshot) Descriptor() ([]byte, []int) {
 func (x *ControllerSnapshot) GetState() *ControllerChange {
 	if x != nil {
 		return x.State
-	}
-	return nil
-}
-
-func (x *ControllerSnapshot) GetContributorAddresses() []string {
-	if x != nil {
-		return x.ContributorAddresses
 	}
 	return nil
 }
@@ -1112,15 +1095,13 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12F\n" +
 	"\x0frecord_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12?\n" +
 	"\bchannels\x18\x04 \x03(\v2#.rackswarm.tracker.v1.ChannelChangeR\bchannels\x12#\n" +
-	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"\x82\x01\n" +
-	"\x0fControllerEntry\x12/\n" +
-	"\x13contributor_address\x18\x01 \x01(\tR\x12contributorAddress\x12>\n" +
-	"\x06change\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x06change\"\xa6\x01\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"W\n" +
+	"\x0fControllerEntry\x12>\n" +
+	"\x06change\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x06changeJ\x04\b\x01\x10\x02\"w\n" +
 	"\x12ControllerSnapshot\x12<\n" +
-	"\x05state\x18\x01 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\x123\n" +
-	"\x15contributor_addresses\x18\x02 \x03(\tR\x14contributorAddresses\x12\x1d\n" +
+	"\x05state\x18\x01 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\x12\x1d\n" +
 	"\n" +
-	"is_started\x18\x03 \x01(\bR\tisStarted\"u\n" +
+	"is_started\x18\x03 \x01(\bR\tisStartedJ\x04\b\x02\x10\x03\"u\n" +
 	"\x0eControllerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
 	"\x05state\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\"\xae\x01\n" +

@@ -407,10 +407,10 @@ type Inventory struct {
 	RecordPosition *recordpb.Position `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	// The XOR of the hashes of the entries in the node's membership table.
 	MembershipDigest uint64 `protobuf:"fixed64,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
-	// Of the newest record that it has received, while it cannot store records.
-	UnstoredPosition *recordpb.Position `protobuf:"bytes,30,opt,name=unstored_position,json=unstoredPosition,proto3" json:"unstored_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node holds a log of the tracker group.
+	HasLog        bool `protobuf:"varint,31,opt,name=has_log,json=hasLog,proto3" json:"has_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
@@ -457,11 +457,11 @@ func (x *Inventory) GetMembershipDigest() uint64 {
 	return 0
 }
 
-func (x *Inventory) GetUnstoredPosition() *recordpb.Position {
+func (x *Inventory) GetHasLog() bool {
 	if x != nil {
-		return x.UnstoredPosition
+		return x.HasLog
 	}
-	return nil
+	return false
 }
 
 // Hello identifies a node.
@@ -475,19 +475,9 @@ type Hello struct {
 	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
 	// Its --fleet flag, or empty.
 	PinnedFleetName string `protobuf:"bytes,40,opt,name=pinned_fleet_name,json=pinnedFleetName,proto3" json:"pinned_fleet_name,omitempty"`
-	// Its disk was empty, and no working group has confirmed a record since. It may have copied an old one from a peer.
-	HasLostDisk bool `protobuf:"varint,7,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
-	// Its records are from a backup, or the newest is damaged, and no working group has confirmed a record since.
-	HasStaleDisk bool `protobuf:"varint,8,opt,name=has_stale_disk,json=hasStaleDisk,proto3" json:"has_stale_disk,omitempty"`
-	// The process has caught up with a tracker whose settings had is_group_working, has not been suspended since, and can store records.
-	IsContinuous bool `protobuf:"varint,30,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
-	// The last values of Settings.process_id that the node has had from tracker_address, before another replaced them.
-	ReplacedProcessIds []uint64 `protobuf:"fixed64,31,rep,packed,name=replaced_process_ids,json=replacedProcessIds,proto3" json:"replaced_process_ids,omitempty"`
 	// The node reads TrackerMessage.record_patch.
 	AcceptsPatches              bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
 	AcceptsCompressedMembership bool `protobuf:"varint,70,opt,name=accepts_compressed_membership,json=acceptsCompressedMembership,proto3" json:"accepts_compressed_membership,omitempty"`
-	// The highest Settings.event_checkpoint that the node has had from a working group of its history.
-	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
 	// The node answers TrackerMessage.rereads.
 	AnswersRereads bool `protobuf:"varint,97,opt,name=answers_rereads,json=answersRereads,proto3" json:"answers_rereads,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -559,34 +549,6 @@ func (x *Hello) GetPinnedFleetName() string {
 	return ""
 }
 
-func (x *Hello) GetHasLostDisk() bool {
-	if x != nil {
-		return x.HasLostDisk
-	}
-	return false
-}
-
-func (x *Hello) GetHasStaleDisk() bool {
-	if x != nil {
-		return x.HasStaleDisk
-	}
-	return false
-}
-
-func (x *Hello) GetIsContinuous() bool {
-	if x != nil {
-		return x.IsContinuous
-	}
-	return false
-}
-
-func (x *Hello) GetReplacedProcessIds() []uint64 {
-	if x != nil {
-		return x.ReplacedProcessIds
-	}
-	return nil
-}
-
 func (x *Hello) GetAcceptsPatches() bool {
 	if x != nil {
 		return x.AcceptsPatches
@@ -599,13 +561,6 @@ func (x *Hello) GetAcceptsCompressedMembership() bool {
 		return x.AcceptsCompressedMembership
 	}
 	return false
-}
-
-func (x *Hello) GetEventCheckpoint() int64 {
-	if x != nil {
-		return x.EventCheckpoint
-	}
-	return 0
 }
 
 func (x *Hello) GetAnswersRereads() bool {
@@ -893,16 +848,12 @@ type Settings struct {
 	IsLedgerEmpty bool `protobuf:"varint,5,opt,name=is_ledger_empty,json=isLedgerEmpty,proto3" json:"is_ledger_empty,omitempty"`
 	// A node answers each new value at once, with a report that carries it.
 	ProbeNumber uint64 `protobuf:"varint,20,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
-	// The tracker can commit records.
-	IsGroupWorking bool `protobuf:"varint,30,opt,name=is_group_working,json=isGroupWorking,proto3" json:"is_group_working,omitempty"`
-	// Random, and constant for the life of the tracker's process.
-	ProcessId uint64 `protobuf:"fixed64,31,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	// The recorded_at, in Unix microseconds, of the newest event of a rollout that a majority of the trackers has saved.
-	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
-	// The tracker answers NodeMessage.confirmation_number.
-	AnswersConfirmations bool `protobuf:"varint,104,opt,name=answers_confirmations,json=answersConfirmations,proto3" json:"answers_confirmations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The ID of the group, while the tracker has a leader.
+	WorkingGroupId uint64 `protobuf:"fixed64,32,opt,name=working_group_id,json=workingGroupId,proto3" json:"working_group_id,omitempty"`
+	// The origins and servers that are members of that group.
+	VoterAddresses []string `protobuf:"bytes,33,rep,name=voter_addresses,json=voterAddresses,proto3" json:"voter_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -977,32 +928,18 @@ func (x *Settings) GetProbeNumber() uint64 {
 	return 0
 }
 
-func (x *Settings) GetIsGroupWorking() bool {
+func (x *Settings) GetWorkingGroupId() uint64 {
 	if x != nil {
-		return x.IsGroupWorking
-	}
-	return false
-}
-
-func (x *Settings) GetProcessId() uint64 {
-	if x != nil {
-		return x.ProcessId
+		return x.WorkingGroupId
 	}
 	return 0
 }
 
-func (x *Settings) GetEventCheckpoint() int64 {
+func (x *Settings) GetVoterAddresses() []string {
 	if x != nil {
-		return x.EventCheckpoint
+		return x.VoterAddresses
 	}
-	return 0
-}
-
-func (x *Settings) GetAnswersConfirmations() bool {
-	if x != nil {
-		return x.AnswersConfirmations
-	}
-	return false
+	return nil
 }
 
 // TrackerMessage travels from a tracker to a node. An absent field is unchanged.
@@ -1522,10 +1459,10 @@ type PeerFile struct {
 	Topology      *Topology              `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The node's --tracker addresses.
 	TrackerAddresses []string `protobuf:"bytes,4,rep,name=tracker_addresses,json=trackerAddresses,proto3" json:"tracker_addresses,omitempty"`
-	// As in Hello.
-	EventCheckpoint int64 `protobuf:"varint,85,opt,name=event_checkpoint,json=eventCheckpoint,proto3" json:"event_checkpoint,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Settings.
+	VoterAddresses []string `protobuf:"bytes,6,rep,name=voter_addresses,json=voterAddresses,proto3" json:"voter_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerFile) Reset() {
@@ -1586,11 +1523,11 @@ func (x *PeerFile) GetTrackerAddresses() []string {
 	return nil
 }
 
-func (x *PeerFile) GetEventCheckpoint() int64 {
+func (x *PeerFile) GetVoterAddresses() []string {
 	if x != nil {
-		return x.EventCheckpoint
+		return x.VoterAddresses
 	}
-	return 0
+	return nil
 }
 
 // LastReport is the last status that a tracker received from a node.
@@ -1775,25 +1712,20 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\amembers\"I\n" +
 	"\bTopology\x12=\n" +
 	"\n" +
-	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\xcc\x01\n" +
+	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x99\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12J\n" +
-	"\x11unstored_position\x18\x1e \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10unstoredPosition\"\xd4\x04\n" +
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12\x17\n" +
+	"\ahas_log\x18\x1f \x01(\bR\x06hasLog\"\x88\x03\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
 	"instanceId\x12'\n" +
 	"\x0ftracker_address\x18\x04 \x01(\tR\x0etrackerAddress\x121\n" +
 	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\x12*\n" +
-	"\x11pinned_fleet_name\x18( \x01(\tR\x0fpinnedFleetName\x12\"\n" +
-	"\rhas_lost_disk\x18\a \x01(\bR\vhasLostDisk\x12$\n" +
-	"\x0ehas_stale_disk\x18\b \x01(\bR\fhasStaleDisk\x12#\n" +
-	"\ris_continuous\x18\x1e \x01(\bR\fisContinuous\x120\n" +
-	"\x14replaced_process_ids\x18\x1f \x03(\x06R\x12replacedProcessIds\x12'\n" +
+	"\x11pinned_fleet_name\x18( \x01(\tR\x0fpinnedFleetName\x12'\n" +
 	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
-	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembership\x12)\n" +
-	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\x12'\n" +
+	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembership\x12'\n" +
 	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\x88\x06\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
@@ -1817,7 +1749,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"q\n" +
 	"\rDetailsChange\x127\n" +
 	"\adetails\x18\x01 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12'\n" +
-	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xcc\x03\n" +
+	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xf6\x02\n" +
 	"\bSettings\x12@\n" +
 	"\x1creport_interval_milliseconds\x18\x01 \x01(\rR\x1areportIntervalMilliseconds\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -1826,11 +1758,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\x12&\n" +
 	"\x0fis_ledger_empty\x18\x05 \x01(\bR\risLedgerEmpty\x12!\n" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12(\n" +
-	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\x12\x1d\n" +
-	"\n" +
-	"process_id\x18\x1f \x01(\x06R\tprocessId\x12)\n" +
-	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\x123\n" +
-	"\x15answers_confirmations\x18h \x01(\bR\x14answersConfirmations\"\xe5\x05\n" +
+	"\x10working_group_id\x18  \x01(\x06R\x0eworkingGroupId\x12'\n" +
+	"\x0fvoter_addresses\x18! \x03(\tR\x0evoterAddresses\"\xe5\x05\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +
@@ -1871,15 +1800,15 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REMOVED\x10\x01\x12\x18\n" +
 	"\x14OUTCOME_UNKNOWN_NAME\x10\x02\x12\x1b\n" +
-	"\x17OUTCOME_STILL_REPORTING\x10\x03\"\x87\x02\n" +
+	"\x17OUTCOME_STILL_REPORTING\x10\x03\"\x8b\x02\n" +
 	"\bPeerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
 	"membership\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12+\n" +
-	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12)\n" +
-	"\x10event_checkpoint\x18U \x01(\x03R\x0feventCheckpoint\"\x95\x01\n" +
+	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12'\n" +
+	"\x0fvoter_addresses\x18\x06 \x03(\tR\x0evoterAddressesJ\x04\bU\x10V\"\x95\x01\n" +
 	"\n" +
 	"LastReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
@@ -1945,41 +1874,40 @@ var file_internal_format_trackerpb_tracker_proto_depIdxs = []int32{
 	1,  // 1: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
 	22, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
-	22, // 4: rackswarm.tracker.v1.Inventory.unstored_position:type_name -> rackswarm.record.v1.Position
-	1,  // 5: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
-	6,  // 6: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
-	5,  // 7: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	23, // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	24, // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	25, // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
-	3,  // 11: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	9,  // 12: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
-	13, // 13: rackswarm.tracker.v1.NodeMessage.reread_result:type_name -> rackswarm.tracker.v1.RereadResult
-	8,  // 14: rackswarm.tracker.v1.NodeMessage.dial_requests:type_name -> rackswarm.tracker.v1.DialRequest
-	23, // 15: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
-	4,  // 16: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
-	10, // 17: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
-	3,  // 18: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	22, // 19: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
-	26, // 20: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
-	12, // 21: rackswarm.tracker.v1.TrackerMessage.rereads:type_name -> rackswarm.tracker.v1.Reread
-	8,  // 22: rackswarm.tracker.v1.TrackerMessage.dial_requests:type_name -> rackswarm.tracker.v1.DialRequest
-	22, // 23: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
-	22, // 24: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
-	0,  // 25: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	3,  // 26: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 27: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	23, // 28: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	24, // 29: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	3,  // 30: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	20, // 31: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	27, // 32: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	28, // 33: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	1,  // 4: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
+	6,  // 5: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
+	5,  // 6: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
+	23, // 7: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	24, // 8: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	25, // 9: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	3,  // 10: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	9,  // 11: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
+	13, // 12: rackswarm.tracker.v1.NodeMessage.reread_result:type_name -> rackswarm.tracker.v1.RereadResult
+	8,  // 13: rackswarm.tracker.v1.NodeMessage.dial_requests:type_name -> rackswarm.tracker.v1.DialRequest
+	23, // 14: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
+	4,  // 15: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
+	10, // 16: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
+	3,  // 17: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	22, // 18: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	26, // 19: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
+	12, // 20: rackswarm.tracker.v1.TrackerMessage.rereads:type_name -> rackswarm.tracker.v1.Reread
+	8,  // 21: rackswarm.tracker.v1.TrackerMessage.dial_requests:type_name -> rackswarm.tracker.v1.DialRequest
+	22, // 22: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
+	22, // 23: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
+	0,  // 24: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
+	3,  // 25: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 26: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	23, // 27: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	24, // 28: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 29: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	20, // 30: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	27, // 31: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	28, // 32: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_tracker_proto_init() }

@@ -124,7 +124,6 @@ func (a *agentRole) run(ctx context.Context) error {
 	a.services.Go(func() { a.preserveActiveRecords(ctx, a.node.ledger, a.node.config.Credentials) })
 	a.services.Go(func() { a.fetchFallbackManifests(ctx, a.node) })
 	a.services.Go(func() { a.detectLostCanaryReleases(ctx) })
-	a.services.Go(func() { a.isolation.run(ctx, a.onChange) })
 	a.services.Go(func() { a.store.WatchClosedReleases(ctx, a.onChange) })
 	a.services.Go(func() { a.sampler.run(ctx, a.getActivity) })
 	a.services.Go(func() { a.store.UnshareFiles(ctx) })

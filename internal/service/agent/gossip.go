@@ -16,8 +16,8 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/agent/agentpb"
+	"rackswarm/internal/service/trackergroup"
 	"rackswarm/internal/service/transport"
-	"rackswarm/internal/support/wakeup"
 )
 
 // GossipPath is the HTTP path of the exchange of records between peers.
@@ -36,20 +36,13 @@ const (
 	// connectedGossipInterval applies otherwise. These exchanges deliver a
 	// record that a connected tracker lacks or withholds.
 	connectedGossipInterval = 2 * time.Minute
-	// witnessGossipPeriod is how long gossipInterval applies to a restarted witness regardless. It
-	// may let a returning tracker resume a history that the other nodes have replaced by a recovery.
-	witnessGossipPeriod = time.Minute
 )
 
 // trackerSession is the part of trackerclient.Session that gossip uses.
 type trackerSession interface {
 	WatchCaughtUp() <-chan struct{}
 	WatchRecordConfirmed() <-chan struct{}
-	WatchGroupConfirmed() <-chan struct{}
-	WasSuspended() bool
 	IsConnected() bool
-	CountEmptyNodes() int
-	IsEphemeral(name string) bool
 	ListFleetTrackerAddresses() []string
 }
 
@@ -68,26 +61,23 @@ type gossip struct {
 	callPeer func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error)
 	// listUnlistedPeers is exchange.Exchange.ListUnlistedPeers.
 	listUnlistedPeers func() []topology.Member
-	logger            *slog.Logger
+	// confirm is confirmer.confirm.
+	confirm trackergroup.ConfirmFunc
+	logger  *slog.Logger
 
 	// catchUp closes caughtUp, and recordConfirmed once it has caught up with a record in the ledger.
 	caughtUp, recordConfirmed chan struct{}
-	startedAt                 time.Time
 	continuity                *record.Continuity
-	merged                    mergedSet
-	answersRequested          wakeup.Signal // by a peer, for isolationDetector.collectRequestedAnswers
-	forwardLimit              atomic.Uint32 // the largest of the requests since the last round of that collection
 	hasLoggedConflict         atomic.Bool
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
-	successors successorSet
 }
 
-// newGossip returns a gossip without callPeer and listUnlistedPeers. Call it before the ledger can receive a record.
+// newGossip returns a gossip without callPeer, confirm and listUnlistedPeers. Call it before the ledger can receive a record.
 func newGossip(ledger *record.Ledger, session trackerSession, peers *peerDirectory, logger *slog.Logger) *gossip {
 	return &gossip{
 		ledger: ledger, session: session, peers: peers, logger: logger, caughtUp: make(chan struct{}), recordConfirmed: make(chan struct{}),
-		answersRequested: wakeup.NewSignal(), startedAt: time.Now(), continuity: ledger.TrackContinuity(),
+		continuity: ledger.TrackContinuity(),
 	}
 }
 
@@ -96,7 +86,6 @@ func (g *gossip) run(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	changed := g.ledger.WatchChanges()
-	isRestartedWitness := slices.Contains(g.ledger.GetNewest().GetState().Voters.WitnessNames, g.peers.selfName)
 	timer := time.NewTimer(addJitter(gossipInterval))
 	defer timer.Stop()
 	var unansweredRoundCount atomic.Int32
@@ -113,7 +102,7 @@ func (g *gossip) run(ctx context.Context) {
 		case <-timer.C:
 			timer.Reset(addJitter(gossipInterval))
 			g.ledger.RetryStore()
-			if !g.session.IsConnected() || isRestartedWitness && time.Since(g.startedAt) < witnessGossipPeriod || rand.N(connectedGossipInterval) < gossipInterval {
+			if !g.session.IsConnected() || rand.N(connectedGossipInterval) < gossipInterval {
 				targets = g.peers.selectPeriodicTargets(int(unansweredRoundCount.Add(1)) - 1)
 			}
 			if !g.session.IsConnected() { // A node that has joined since may be the only one with a tracker.
@@ -133,21 +122,11 @@ func (g *gossip) run(ctx context.Context) {
 // exchangeRecords returns the peer's response once the ledger is at least as
 // new as the peer's, or nil if the exchange failed. An empty peer.Name matches any other node.
 func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *agentpb.GossipResponse {
-	if wakeup.IsClosed(g.recordConfirmed) {
-		return g.exchangeAnswers(ctx, peer, 0, 0)
-	}
-	return g.exchangeAnswers(ctx, peer, time.Since(g.startedAt), 0)
-}
-
-// exchangeAnswers is exchangeRecords, and requests the answers of up to maxAge that the peer has received.
-// collectionDepth is the number of relays in sequence, beginning with the peer, that may collect more answers.
-func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxAge time.Duration, collectionDepth uint32) *agentpb.GossipResponse {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	request := &agentpb.GossipRequest{
 		Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone(),
-		TrackerAddresses: g.session.ListFleetTrackerAddresses(), MaxAnswerAgeMilliseconds: maxAge.Milliseconds(),
-		NeedsMoreAnswers: collectionDepth > 0, ForwardLimit: max(collectionDepth, 1) - 1,
+		TrackerAddresses: g.session.ListFleetTrackerAddresses(),
 	}
 	if !g.session.IsConnected() {
 		request.MembersDigest = new(g.peers.getMembersDigest())
@@ -167,10 +146,6 @@ func (g *gossip) exchangeAnswers(ctx context.Context, peer topology.Member, maxA
 	if err != nil {
 		g.logger.Debug("gossip exchange failed", "address", peer.Address, "error", err)
 		return nil
-	}
-	g.successors.addVoters(response.GetVoters(), g.ledger.GetNewest().GetState().Voters)
-	if peer.IsOrigin && request.GetMaxAnswerAgeMilliseconds() > 0 {
-		g.successors.setJoined(peer.Name, response.GetJoinedOrigins(), time.Now())
 	}
 	return response
 }
@@ -207,13 +182,7 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 		}
 		request.Envelope = offered.Envelope
 	}
-	// Read first: a record that arrives during catch-up must not be missing from a caught-up response.
-	response := &agentpb.GossipResponse{
-		NodeName: g.peers.selfName, IsCaughtUp: g.isCaughtUp() && !g.session.WasSuspended() && g.ledger.GetStoreError() == nil,
-		LacksGroupConfirmation: !wakeup.IsClosed(g.session.WatchGroupConfirmed()),
-		HasLostDisk:            g.hasLostDisk() || g.hasStaleDisk(),
-		EmptyNodeCount:         uint32(g.session.CountEmptyNodes()), Answers: g.merged.listAnswers(request.GetMaxAnswerAgeMilliseconds()), HasAppliedPatch: offered != nil,
-	}
+	response := &agentpb.GossipResponse{NodeName: g.peers.selfName, HasAppliedPatch: offered != nil}
 	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrOtherFleet) {
 		return nil, transport.NewStatusError(http.StatusConflict, "%v", err)
 	} else if errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrForked) {
@@ -227,18 +196,6 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	}
 	if request.GetNeedsMembers() || request.MembersDigest != nil && g.session.IsConnected() && request.GetMembersDigest() != computeMembersDigest(g.peers.getFleet()) {
 		g.peers.encodeMembers(response)
-	}
-	if request.GetMaxAnswerAgeMilliseconds() > 0 {
-		if response.Voters = g.listKnownVoters(); g.peers.getSelf().IsOrigin {
-			response.JoinedOrigins = g.listJoinedOrigins()
-		}
-	}
-	if request.GetNeedsMoreAnswers() {
-		limit := min(request.GetForwardLimit(), maxCollectionDepth-1)
-		for largest := g.forwardLimit.Load(); largest < limit; largest = g.forwardLimit.Load() {
-			g.forwardLimit.CompareAndSwap(largest, limit)
-		}
-		g.answersRequested.Notify()
 	}
 	g.lastCaller.Store(new(request.GetAddress()))
 	return response, nil
@@ -259,11 +216,7 @@ func (g *gossip) acceptEnvelope(envelope []byte) error {
 	if len(envelope) == 0 {
 		return nil
 	}
-	fleet, previous := g.peers.getFleet(), g.ledger.GetNewest()
-	isNewer, err := g.ledger.Accept(envelope)
-	if isNewer {
-		g.successors.addRemoved(fleet, previous.GetState(), g.ledger.GetNewest().GetState())
-	}
+	_, err := g.ledger.Accept(envelope)
 	return g.logConflict(err)
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,22 +24,14 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type fakeSession struct {
 	caughtUp         chan struct{}
 	recordConfirmed  chan struct{}
-	groupConfirmed   chan struct{}
 	isConnected      bool
-	wasSuspended     bool
 	trackerAddresses []string
-	emptyNodeCount   int
 }
 
 func (s fakeSession) WatchCaughtUp() <-chan struct{}        { return s.caughtUp }
-func (fakeSession) IsEphemeral(string) bool                 { return false }
 func (s fakeSession) IsConnected() bool                     { return s.isConnected }
 func (s fakeSession) WatchRecordConfirmed() <-chan struct{} { return s.recordConfirmed }
-func (s fakeSession) WatchGroupConfirmed() <-chan struct{}  { return s.groupConfirmed }
-func (s fakeSession) WasSuspended() bool                    { return s.wasSuspended }
 func (s fakeSession) ListFleetTrackerAddresses() []string   { return s.trackerAddresses }
-
-func (s fakeSession) CountEmptyNodes() int { return s.emptyNodeCount }
 
 // testNetwork connects the gossip of several racks in memory. The address of a node is its name.
 type testNetwork struct {
@@ -78,7 +68,7 @@ func newTestNetwork(t *testing.T, rackCount, rackSize int, session fakeSession) 
 			return network.callPeer(ctx, member.Location, address, request)
 		}
 		node.listUnlistedPeers = func() []topology.Member { return nil }
-		network.nodes[member.Name], node.continuity.HasStartedEmpty = node, false // giveRecord fills the intact disks
+		network.nodes[member.Name] = node
 	}
 	return network
 }
@@ -160,27 +150,6 @@ func TestCatchUpWithATrackerAsksNoPeer(t *testing.T) {
 	})
 }
 
-func TestIsolatedRackCatchesUpOnlyAfterItReconnects(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 2, 4, fakeSession{})
-		var isHealed atomic.Bool
-		network.isCut = func(a, b topology.Location) bool { return a != b && !isHealed.Load() }
-		network.giveRecord("r0:0", 1)
-		network.giveRecord("r1:0", 2)
-		network.startAll((*gossip).catchUp)
-		time.Sleep(2 * time.Minute)
-		for name, node := range network.nodes {
-			require.False(t, node.isCaughtUp(), name)
-		}
-
-		isHealed.Store(true)
-		for name, node := range network.nodes {
-			<-node.caughtUp
-			network.requireSequence(name, 2)
-		}
-	})
-}
-
 func TestInvalidRecordIsAnsweredWithTheNewest(t *testing.T) {
 	network := newTestNetwork(t, 1, 1, fakeSession{})
 	network.giveRecord("r0:0", 1)
@@ -188,56 +157,6 @@ func TestInvalidRecordIsAnsweredWithTheNewest(t *testing.T) {
 	response, err := node.handleRequest(t.Context(), &agentpb.GossipRequest{Envelope: []byte("not an envelope")})
 	require.NoError(t, err)
 	require.Equal(t, node.ledger.GetNewest().Envelope, response.GetEnvelope())
-}
-
-func TestColdStartNeedsAMajorityOfTheServers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 12, 1, fakeSession{})
-		var runningCount atomic.Int64
-		runningCount.Store(5)
-		isRunning := func(location topology.Location) bool {
-			index, _ := strconv.ParseInt(location.Rack[1:], 10, 64)
-			return index < runningCount.Load()
-		}
-		network.isCut = func(a, b topology.Location) bool { return !isRunning(a) || !isRunning(b) }
-		network.giveRecord("r0:0", 1)
-		network.startAll((*gossip).catchUp)
-		time.Sleep(6 * time.Hour)
-		for name, node := range network.nodes {
-			require.False(t, node.isCaughtUp(), name)
-		}
-		require.Contains(t, network.nodes["r1:0"].explainCatchUp(), "only 5 of 12 servers have answered from an intact disk")
-
-		runningCount.Store(7)
-		<-network.nodes["r6:0"].caughtUp
-		network.requireSequence("r6:0", 1)
-	})
-}
-
-// An origin alone may have confirmed a command while every server was stopped.
-func TestColdStartOfEveryServerAwaitsTheOrigins(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 2, 3, fakeSession{})
-		var isHealed atomic.Bool
-		network.isCut = func(a, b topology.Location) bool { return a != b && !isHealed.Load() }
-		members := slices.Clone(network.nodes["r0:0"].peers.getFleet().ListMembers())
-		for index := range members {
-			members[index].IsOrigin = members[index].Rack == "r1"
-		}
-		for _, node := range network.nodes {
-			node.peers.setFleet(topology.NewFleet(members, nil))
-		}
-		network.giveRecord("r0:0", 1)
-		network.giveRecord("r1:0", 2)
-		network.startAll((*gossip).catchUp)
-		time.Sleep(time.Hour)
-		require.False(t, network.nodes["r0:2"].isCaughtUp())
-		require.Contains(t, network.nodes["r0:2"].explainCatchUp(), "have not answered: r1:0, r1:1, r1:2")
-
-		isHealed.Store(true)
-		<-network.nodes["r0:2"].recordConfirmed
-		network.requireSequence("r0:2", 2)
-	})
 }
 
 func TestAnswerUnderAnotherNameIsDiscarded(t *testing.T) {

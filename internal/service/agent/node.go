@@ -50,6 +50,7 @@ import (
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/survey"
 	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/service/trackergroup"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/diskprobe"
 	"rackswarm/internal/support/timerslack"
@@ -79,22 +80,24 @@ type node struct {
 	ledger *record.Ledger
 	dialer *transport.Dialer
 	// peerDialer also reaches the nodes that admit no inbound connection, through dialBack.
-	peerDialer *transport.Dialer
-	dialBack   *transport.DialBack
-	server     *transport.Server
-	routes     *http.ServeMux
-	exchange   *exchange.Exchange
-	deltas     *delta.Service
-	peers      *peerDirectory
-	session    *trackerclient.Session
-	gossip     *gossip
-	advertiser *advertise.Advertiser
-	survey     *survey.Service
-	disk       *diskprobe.Probe
-	role       role
+	peerDialer    *transport.Dialer
+	dialBack      *transport.DialBack
+	server        *transport.Server
+	routes        *http.ServeMux
+	exchange      *exchange.Exchange
+	deltas        *delta.Service
+	peers         *peerDirectory
+	session       *trackerclient.Session
+	gossip        *gossip
+	group         *trackergroup.Group
+	confirmations *confirmer
+	advertiser    *advertise.Advertiser
+	survey        *survey.Service
+	disk          *diskprobe.Probe
+	role          role
 	// getAssignment is session.GetAssignment, unless a test replaces the controller.
 	getAssignment func(channel string) (assignment rollout.Assignment, isCurrent bool)
-	// confirmer is session, unless a test replaces it.
+	// confirmer is confirmations, unless a test replaces it.
 	confirmer ledgerConfirmer
 	shutdown  <-chan struct{} // closed by a request to stop, but not by the failure of a component
 
@@ -122,6 +125,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.Self.Address = cmp.Or(config.Self.Address, listener.Addr().String())
 
 	n := &node{config: config, store: store, shutdown: ctx.Done()}
+	defer func() {
+		if n.group != nil {
+			n.group.Close()
+		}
+	}()
 	if err := n.createComponents(); err != nil {
 		return err
 	}
@@ -193,13 +201,13 @@ func (n *node) createComponents() (err error) {
 		Addresses: config.TrackerAddresses, Dialer: n.dialer, Self: config.Self, SelectAddress: n.advertiser.SelectAddress, Ledger: n.ledger,
 		StateDirectory: n.store.GetStateDirectory(), GetStatus: n.getReport, OnFleet: n.peers.setFleet, Logger: config.Logger,
 		ExpireAfter: config.ExpireAfter, Shutdown: n.shutdown, OnAssignments: n.applyAssignments, OnDialRequest: n.dialBack.QueueRequest,
-		HasLostDisk: func() bool { return n.gossip.hasLostDisk() }, HasStaleDisk: func() bool { return n.gossip.hasStaleDisk() },
+		HasLog: func() bool { return n.group.GetView().HasLog },
 	})
 	if err != nil {
 		return err
 	}
 
-	n.getAssignment, n.confirmer = n.session.GetAssignment, n.session
+	n.getAssignment = n.session.GetAssignment
 
 	if n.ledger.AllowUnstored(); !config.Self.IsOrigin {
 		n.ledger.LimitSize(maxAgentLedgerSize)
@@ -211,6 +219,9 @@ func (n *node) createComponents() (err error) {
 		return response, n.dialer.Call(ctx, address, GossipPath, request, response, maxGossipResponseSize)
 	}
 	n.routes.Handle("POST "+GossipPath, transport.NewHandler(maxGossipRequestSize, n.gossip.handleRequest))
+	if err := n.joinGroup(); err != nil {
+		return err
+	}
 
 	// Releases and pieces may be on other file systems than the state.
 	n.disk = diskprobe.New(n.session.NotifyStatusChanged,
@@ -252,7 +263,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	<-n.peers.loaded
 	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.advertiser.Run, n.dialBack.Run, n.survey.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run} {
+	for _, run := range []func(context.Context){n.advertiser.Run, n.dialBack.Run, n.survey.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run, n.group.Run, n.runConfirmations} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

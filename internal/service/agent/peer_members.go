@@ -44,8 +44,7 @@ func (d *peerDirectory) getMembersDigest() uint64 {
 }
 
 // extendSwarmMembers gives the swarm the members of a peer's list too, until the next setFleet. A node without
-// a tracker would otherwise ignore every node that has joined since. The directory keeps its own list, since
-// the quorum of a catch-up must not depend on one peer.
+// a tracker would otherwise ignore every node that has joined since.
 func (d *peerDirectory) extendSwarmMembers(response *agentpb.GossipResponse) error {
 	received, err := decodeMembers(response)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// sampleSize is the number of random rack peers, and of peers in other
-	// racks, that a node offers a record to or catches up with.
+	// racks, that a node offers a record to.
 	sampleSize = 3
 	// rackOfferCount is the mean number of offers of one record that a rack makes to other racks.
 	rackOfferCount = 24
@@ -118,17 +118,6 @@ func (d *peerDirectory) selectOfferTargets() []topology.Member {
 func (d *peerDirectory) selectPeriodicTargets(unansweredRoundCount int) []topology.Member {
 	rackPeers, remotePeers := d.listPeers()
 	return slices.Concat(samplePeers(rackPeers, min(1+unansweredRoundCount, maxPeriodicRackPeerCount)), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(rackPeers)+1)))
-}
-
-// selectCatchUpSample returns the origins, the witnesses and some other agents, inside and outside this node's rack.
-func (d *peerDirectory) selectCatchUpSample(witnessNames []string) (rackPeers, remotePeers []topology.Member) {
-	isAlwaysAsked := func(peer topology.Member) bool { return peer.IsOrigin || slices.Contains(witnessNames, peer.Name) }
-	selectFrom := func(peers []topology.Member) []topology.Member {
-		selected := slices.DeleteFunc(slices.Clone(peers), func(peer topology.Member) bool { return !isAlwaysAsked(peer) })
-		return append(selected, samplePeers(slices.DeleteFunc(peers, isAlwaysAsked), sampleSize)...)
-	}
-	rackPeers, remotePeers = d.listPeers()
-	return selectFrom(rackPeers), selectFrom(remotePeers)
 }
 
 // listPeers returns the other members of this rack, ordered by name, and the members of other racks.

@@ -34,8 +34,6 @@ type channelPlan struct {
 	ungranted *record.Release
 	// wait is the activity of the channel while it neither downloads nor has an attempt.
 	wait timeuse.Activity
-	// needsConfirmation is set if the switch to ungranted depends on the trackers' leader, and not on the peers.
-	needsConfirmation bool
 	// usable has, by ID, the open releases that the activator may use once they are sealed. Each already requires the reread that is due.
 	usable map[manifest.Digest]*storage.Release
 }

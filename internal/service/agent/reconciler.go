@@ -24,7 +24,6 @@ type reconciler struct {
 	engine        *fallbackEngine
 	replicas      *replica.Set
 	subscriptions subscriptions
-	isolation     *isolationDetector
 	sampler       timeSampler
 	plan          atomic.Pointer[plan]
 
@@ -60,7 +59,7 @@ func newReconciler(n *node) *reconciler {
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)
 	return &reconciler{
-		store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, isolation: newIsolationDetector(n.gossip, n.session.HasSilentMajority), switchers: map[string]*switcher{},
+		store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, switchers: map[string]*switcher{},
 		sampler: timeSampler{planChanges: wakeup.NewSignal()},
 	}
 }
@@ -81,12 +80,8 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 		next.channels, needs = append(next.channels, channel), append(needs, channel.needs)
 	}
 	next.replicas = r.replicas.Apply(ctx, needs)
-	hasController := slices.ContainsFunc(next.channels, func(channel *channelPlan) bool {
-		return channel.inputs.HasController && !channel.switcher.node.confirmer.IsConfirmationOverdue()
-	})
-	isIsolated := r.isolation.checkIsolation(hasController, slices.ContainsFunc(next.channels, func(channel *channelPlan) bool { return channel.ungranted != nil }))
 	for _, channel := range next.channels {
-		channel.inputs.IsIsolated, channel.needsConfirmation = isIsolated, hasController && channel.ungranted != nil
+		channel.inputs.IsIsolated = channel.ungranted != nil && channel.switcher.isConfirmationOverdue()
 	}
 	r.publishPlan(next)
 }

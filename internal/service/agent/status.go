@@ -7,10 +7,11 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/service/monitoring"
+	"rackswarm/internal/support/machine"
 )
 
 const (
-	reasonCatchingUp = "catching up: no tracker or up-to-date peer has confirmed the newest record"
+	reasonCatchingUp = "catching up: the tracker group has not confirmed the newest record"
 	warningDrained   = "the server stays drained until an activation hook succeeds, since no channel has both a hook and a release that has not failed; " +
 		"to end that by hand, cordon it, return it to service, and uncordon it"
 )
@@ -21,7 +22,7 @@ func (n *node) getReport() fleetstatus.Report {
 	report := fleetstatus.Report{
 		IsReady:         n.gossip.isCaughtUp(),
 		IsScheduler:     statistics.IsScheduler,
-		MachineID:       getMachineID(),
+		MachineID:       machine.GetID(),
 		DownloadedBytes: statistics.DownloadedBytes,
 		Traffic:         make(map[fleetstatus.TrafficKey]fleetstatus.TrafficCount, len(statistics.Received)),
 	}

@@ -15,6 +15,8 @@ const (
 	// late multiplies the bound by answerDelayFactor, so that slow trackers or peers confirm a later one.
 	firstMaxAnswerDelay = 5 * time.Second
 	answerDelayFactor   = 3
+	// maxAnswerAge is how long an increased bound outlasts its request.
+	maxAnswerAge = time.Minute
 	// maxDecisionAge bounds the time from a confirmed decision to its switch, which a slow write or a disk fault can delay.
 	maxDecisionAge = 5 * time.Second
 )
@@ -65,11 +67,10 @@ func (c *decisionConfirmation) permitsRename(position record.Position, startedAt
 	return true
 }
 
-// ledgerConfirmer is the part of trackerclient.Session that confirms the ledger on request.
+// ledgerConfirmer confirms the ledger on request.
 type ledgerConfirmer interface {
 	RequestConfirmation() (number uint64)
 	IsConfirmed(number uint64) bool
-	IsConfirmationOverdue() bool
 }
 
 // confirmationRequest delays a switch without a grant until the ledger has been confirmed recently, and after the release was verified.
@@ -125,10 +126,17 @@ func (c *switchConfirmation) checkSwitch(confirmer ledgerConfirmer, position rec
 	})
 }
 
-// peerConfirmation replaces switchConfirmation while the agent has no leader, or its answer is overdue.
-type peerConfirmation struct{ request confirmationRequest }
+// noteWaiting records whether a switch waits for a confirmation.
+func (s *switcher) noteWaiting(isWaiting bool) {
+	if isWaiting {
+		s.waitingSince.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		s.waitingSince.Store(nil)
+	}
+}
 
-// checkSwitch is confirmationRequest.checkAnswer.
-func (c *peerConfirmation) checkSwitch(detector *isolationDetector, position record.Position, now time.Time) (isConfirmed bool) {
-	return c.request.checkAnswer(position, now, func() { detector.requestAnswersSince(now) }, detector.hasAnswersSince)
+// isConfirmationOverdue reports whether a switch has waited for so long that the report should say so.
+func (s *switcher) isConfirmationOverdue() bool {
+	since := s.waitingSince.Load()
+	return since != nil && time.Since(*since) > streamTimeout
 }

@@ -3,21 +3,19 @@ package agent
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/activation/agentstate"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/format/topology"
 )
 
 // fakeConfirmer answers each request at once, unless isCutOff is set.
 type fakeConfirmer struct {
-	isCutOff, isOverdue atomic.Bool
-	requestCount        atomic.Uint64
-	checkCount          atomic.Uint64 // of IsConfirmed
+	isCutOff     atomic.Bool
+	requestCount atomic.Uint64
+	checkCount   atomic.Uint64 // of IsConfirmed
 }
 
 func (c *fakeConfirmer) RequestConfirmation() uint64 { return c.requestCount.Add(1) }
@@ -26,8 +24,6 @@ func (c *fakeConfirmer) IsConfirmed(uint64) bool {
 	c.checkCount.Add(1)
 	return !c.isCutOff.Load()
 }
-
-func (c *fakeConfirmer) IsConfirmationOverdue() bool { return c.isOverdue.Load() }
 
 func TestServerThatHasYetToNoticeAPartitionIsIsolated(t *testing.T) {
 	const channel = record.DefaultChannel
@@ -57,81 +53,6 @@ func TestServerThatHasYetToNoticeAPartitionIsIsolated(t *testing.T) {
 	a.leader.isCutOff.Store(false)
 	a.applyAssignments()
 	a.waitUntilActive(channel, "v2")
-}
-
-func TestOverdueRequestToTheLeaderIsNotReplaced(t *testing.T) {
-	const channel = record.DefaultChannel
-	a := startTestAgent(t, map[string]string{channel: ""})
-	a.catchUp()
-	a.publishRelease(channel, "v1")
-	a.leader.isCutOff.Store(true)
-	// Without these, the server would be its own quorum.
-	a.state.Voters.ServerNames, a.state.Trackers = []string{"silent"}, record.TrackerGroup{ID: 1, Addresses: []string{"127.0.0.1:1"}}
-	expectedCount := a.leader.requestCount.Load() + 1
-	a.applyRecord(channel, record.Channel{Active: a.nameRelease("v2")})
-	a.supplyRelease("v2")
-	a.waitUntil("the server has asked the leader", func() bool { return a.leader.requestCount.Load() == expectedCount })
-	a.leader.isOverdue.Store(true)
-	a.applyAssignments()
-	a.waitUntil("the server has asked its peers", func() bool { return a.role.(*agentRole).isolation.verifiedAt.Load() != nil })
-
-	a.leader.isCutOff.Store(false)
-	a.leader.isOverdue.Store(false)
-	a.applyAssignments()
-	a.waitUntilActive(channel, "v2")
-	require.Equal(t, expectedCount, a.leader.requestCount.Load(), "a slow leader would answer every new request late too")
-}
-
-func TestAnswersFromBothSidesOfAPartitionConfirmNoSwitch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 5, 1, fakeSession{})
-		var reachableRack atomic.Value
-		reachableRack.Store("r1")
-		network.isCut = func(_, to topology.Location) bool {
-			return reachableRack.Load() != "" && reachableRack.Load() != to.Rack
-		}
-		for name, node := range network.nodes {
-			network.giveRecord(name, 1)
-			close(node.recordConfirmed)
-		}
-		detector := newIsolationDetector(network.nodes["r0:0"], func() bool { return true })
-		network.goroutines.Go(func() { detector.run(t.Context(), func() {}) })
-		require.True(t, detector.checkIsolation(false, true))
-
-		var confirmation peerConfirmation
-		require.False(t, waitForPeerConfirmation(detector, &confirmation, 10*time.Second))
-		reachableRack.Store("none")
-		require.False(t, waitForPeerConfirmation(detector, &confirmation, 20*time.Second))
-		reachableRack.Store("r2")
-		require.False(t, waitForPeerConfirmation(detector, &confirmation, 20*time.Second), "r1 may have confirmed a rollback since its answer")
-		reachableRack.Store("")
-		require.True(t, waitForPeerConfirmation(detector, &confirmation, 2*gossipInterval))
-	})
-}
-
-// waitForPeerConfirmation reports whether the peers confirm a switch within timeout.
-func waitForPeerConfirmation(detector *isolationDetector, confirmation *peerConfirmation, timeout time.Duration) (isConfirmed bool) {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if confirmation.checkSwitch(detector, record.Position{Sequence: 1}, time.Now()) {
-			return true
-		}
-	}
-	return false
-}
-
-func TestPeersConfirmASwitchAfterItsDownloadIfTheLeaderIsSilent(t *testing.T) {
-	const channel = record.DefaultChannel
-	a := startTestAgent(t, map[string]string{channel: ""})
-	a.leader.isCutOff.Store(true)
-	a.leader.isOverdue.Store(true)
-	a.catchUp()
-	a.applyRecord(channel, record.Channel{Active: a.nameRelease("v1")})
-	downloadStartedAt := time.Now()
-	a.supplyRelease("v1")
-	a.waitUntilActive(channel, "v1")
-	verifiedAt := a.role.(*agentRole).isolation.verifiedAt.Load()
-	require.NotNil(t, verifiedAt)
-	require.True(t, verifiedAt.After(downloadStartedAt))
 }
 
 func TestConfirmationServesOneSwitchForALimitedTime(t *testing.T) {

@@ -28,14 +28,15 @@ type switcher struct {
 	// possibleHolder is agentstate.Inputs.PossibleHolder, or nil.
 	possibleHolder atomic.Pointer[string]
 	lastDecision   decisionConfirmation
+	// waitingSince is when the switch has begun to wait for a confirmation, or nil.
+	waitingSince atomic.Pointer[time.Time]
 
-	stop             func()             // awaits the activator; nil until that runs; owned by the reconciler's goroutine
-	gate             switchGate         // owned by the reconciler's goroutine
-	isMarkedWrong    *bool              // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
-	variantNames     *[]string          // the last value that storeVariantMarks has stored; owned by the reconciler's goroutine
-	repairs          repairObserver     // owned by the activator's goroutine
-	peerConfirmation peerConfirmation   // owned by the activator's goroutine
-	confirmation     switchConfirmation // owned by the activator's goroutine
+	stop          func()             // awaits the activator; nil until that runs; owned by the reconciler's goroutine
+	gate          switchGate         // owned by the reconciler's goroutine
+	isMarkedWrong *bool              // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
+	variantNames  *[]string          // the last value that storeVariantMarks has stored; owned by the reconciler's goroutine
+	repairs       repairObserver     // owned by the activator's goroutine
+	confirmation  switchConfirmation // owned by the activator's goroutine
 }
 
 // readInputs returns the inputs for state, without IsCaughtUp and VerifiedIDs.
@@ -90,19 +91,18 @@ func (s *switcher) PrepareDecision(machine *agentstate.Machine) agentstate.Input
 		s.repairs.reloadAfterRepair(machine, current, planned.inputs.Fleet.IsCordoned(s.node.config.Self.Name))
 	}
 	inputs := planned.inputs
+	inputs.IsIsolated = false // The plan has it only for the report.
 	for id, release := range planned.usable {
 		if _, isSwitchDue := planned.needs.RehashTimes[id]; isSwitchDue && release.PrepareSwitch(s.channel) || !isSwitchDue && release.IsSealed() {
 			inputs.VerifiedIDs = append(inputs.VerifiedIDs, id)
 		}
 	}
-	switch {
-	case planned.ungranted == nil || !inputs.IsCaughtUp || !slices.Contains(inputs.VerifiedIDs, planned.ungranted.GetID()):
-		s.confirmation.request.isCanceled, s.peerConfirmation.request.isCanceled = true, true
-	case planned.needsConfirmation:
+	if planned.ungranted == nil || !inputs.IsCaughtUp || !slices.Contains(inputs.VerifiedIDs, planned.ungranted.GetID()) {
+		s.confirmation.request.isCanceled = true
+	} else {
 		inputs.IsIsolated = !s.confirmation.checkSwitch(s.node.confirmer, planned.ungranted.Position, time.Now())
-	default: // s.confirmation stays, since the leader may answer it late.
-		inputs.IsIsolated = !s.peerConfirmation.checkSwitch(s.reconciler.isolation, planned.ungranted.Position, time.Now()) || inputs.IsIsolated
 	}
+	s.noteWaiting(inputs.IsIsolated)
 	s.lastDecision.recordDecision(!inputs.IsIsolated, time.Now())
 	return inputs
 }

@@ -30,15 +30,6 @@ func TestCordonedServerCountsAsRunningUnlessItsHookFailed(t *testing.T) {
 	require.Contains(t, readPage(t, newMockSource(snapshot), ""), "activated on 2 of 3 servers; 2 cordoned")
 }
 
-func TestCommandsFailWhileEveryNodeIsAbsent(t *testing.T) {
-	absent := fixture.WithSilence(time.Minute)
-	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewOrigin("origin"), fixture.NewServer("a", runsV1), fixture.NewServer("b", runsV1, absent))
-	require.NotContains(t, readPage(t, newMockSource(snapshot), ""), "Commands fail")
-	snapshot.Nodes = []fleetstatus.NodeStatus{fixture.NewServer("b", runsV1, absent)}
-	require.Contains(t, readPage(t, newMockSource(snapshot), ""), "Commands fail no server or origin")
-	require.Contains(t, fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{}), "commands fail: no server or origin")
-}
-
 func TestMissedRollbackLinksToNoEarlierReport(t *testing.T) {
 	source := newMockSource(fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", runsV1)))
 	for index, isMissed := range []bool{true, false, true} {

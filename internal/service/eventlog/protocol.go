@@ -7,69 +7,45 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
+	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/events"
 	"rackswarm/internal/service/transport"
 )
 
 const (
-	// Path returns a Page to a GET request with viewer, operator or node credentials.
+	// Path returns a Page to a GET request with viewer or operator credentials.
 	Path = "/v5/tracker/events"
 	// A Page ends with the entry that exceeds targetPageSize bytes. A reader refuses one above maxPageSize.
 	targetPageSize = 256 << 10
 	maxPageSize    = 16 << 20
 )
 
-// Cursor is an index in the log of one tracker process. The zero value, and one of another process, selects the start.
+// Cursor is an index in the log of one group. The zero value, and one of another group, selects the start.
 type Cursor struct {
 	LogID string `json:"log_id"`
 	Index int    `json:"index"`
 }
 
-// Page holds consecutive entries of one tracker's log.
+// Page holds consecutive events.
 type Page struct {
-	Entries []entry `json:"entries"`
-	Next    Cursor  `json:"next"`
-	HasMore bool    `json:"has_more"`
-	// FleetName is empty if the tracker has no fleet yet, or is of an earlier version.
-	FleetName string `json:"fleet_name,omitempty"`
-	// HasWebhook is set if the tracker has a webhook, unless it is no member, cannot copy new events, or its deliveries have failed for takeoverTimeout.
-	HasWebhook bool `json:"has_webhook"`
-	// SavedCheckpoint is the RecordedAt, in Unix microseconds, of the newest event of a rollout that the tracker has saved, or has failed to save.
-	SavedCheckpoint int64 `json:"saved_checkpoint,omitempty"`
-}
-
-// ListEvents returns the events of p.
-func (p Page) ListEvents() (listed []*events.Event) {
-	for _, read := range p.Entries {
-		if read.Event != nil {
-			listed = append(listed, read.Event)
-		}
-	}
-	return listed
-}
-
-func (l *Log) readPage(cursor Cursor) Page {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	start := 0
-	if cursor.LogID == l.id {
-		start = min(max(cursor.Index, l.firstIndex)-l.firstIndex, len(l.entries))
-	}
-	end := start
-	for sizeBytes := 0; end < len(l.entries) && sizeBytes < targetPageSize; end++ {
-		sizeBytes += l.entries[end].sizeBytes
-	}
-	return Page{Entries: l.entries[start:end], Next: Cursor{LogID: l.id, Index: l.firstIndex + end}, HasMore: end < len(l.entries), SavedCheckpoint: l.savedCheckpoint}
+	Events  []*events.Event `json:"events"`
+	Next    Cursor          `json:"next"`
+	HasMore bool            `json:"has_more"`
 }
 
 // ServeHTTP serves Path.
 func (s *Service) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	query := request.URL.Query()
+	query, page := request.URL.Query(), Page{}
 	index, _ := strconv.Atoi(query.Get("index")) // An invalid one selects the start.
-	page := s.log.readPage(Cursor{LogID: query.Get("log_id"), Index: index})
-	page.FleetName, page.HasWebhook = s.config.Ledger.GetFleetName(), s.canDeliver()
+	s.group.ReadState(func(state *consensus.State) {
+		if page.Next.LogID = strconv.FormatUint(state.Head.GetState().Trackers.ID, 16); page.Next.LogID != query.Get("log_id") {
+			index = 0
+		}
+		page.Events, page.Next.Index, page.HasMore = state.Events.ListEvents(index, targetPageSize)
+	})
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(page) // The client detects a truncated response.
 }
@@ -88,5 +64,6 @@ func FetchPage(ctx context.Context, dialer *transport.Dialer, address string, cu
 	if err != nil {
 		return page, fmt.Errorf("read events: %w", err)
 	}
+	page.Events = slices.DeleteFunc(page.Events, func(event *events.Event) bool { return event == nil })
 	return page, nil
 }

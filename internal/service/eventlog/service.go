@@ -1,90 +1,110 @@
+// Package eventlog serves the audit log of a tracker, and delivers it to a webhook.
+//
+// The events are part of the group's replicated state. A delivery holds no lock, so a webhook delays no command and no rollout.
 package eventlog
 
 import (
 	"context"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"rackswarm/internal/core/consensus"
-	"rackswarm/internal/format/credentials"
-	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/transport"
+	"rackswarm/internal/core/events"
+	"rackswarm/internal/service/trackergroup"
+	"rackswarm/internal/support/wakeup"
 )
 
-// maxQueuedViewCount bounds the states of the controller that wait for the recorder.
-const maxQueuedViewCount = 256
+const (
+	// maxRetryInterval limits the mean delay between two attempts.
+	maxRetryInterval = 20 * time.Second
+	// takeoverTimeout is how long the deliveries of a member fail before the next one posts too.
+	takeoverTimeout = deliveryTimeout
+	// checkInterval is the longest time between two searches for an undelivered event.
+	checkInterval = 500 * time.Millisecond
+)
 
-// Config holds the dependencies of a Service.
-type Config struct {
-	StateDirectory string // must exist, and be used by no other process
-	Credentials    *credentials.Credentials
-	Ledger         *record.Ledger
-	ListMembers    func() []consensus.Member // in ascending order of address
-	Webhook        *Webhook                  // may be nil
-	// IsRestored is set if StateDirectory is from a backup.
-	IsRestored bool
-	// OnCheckpoint is called after the result of GetCheckpoint has changed. It must not block.
-	OnCheckpoint func()
-	Logger       *slog.Logger
+// Group is the part of trackergroup.Group that a Service uses.
+type Group interface {
+	GetView() *trackergroup.View
+	ReadState(read func(*consensus.State))
+	ProposeDelivery(eventID string)
+	SetWebhook(hasWebhook bool)
 }
 
 // Service is the part of one tracker in the audit log.
 type Service struct {
-	config    Config
-	log       *Log
-	dialer    *transport.Dialer
-	views     chan consensus.ControllerView
-	startedAt time.Time
-	// checkpoint is the result of GetCheckpoint.
-	checkpoint atomic.Int64
-	// isSender is set while no member that precedes this one answers with Page.HasWebhook, unless isCutOff is set: its log may then lack events.
-	isSender atomic.Bool
-	// failingSince is the start of the first failed delivery since the last successful one, or nil.
-	failingSince atomic.Pointer[time.Time]
-	// hasReachedMembers is set if every member has answered the last call of copyEntries.
-	hasReachedMembers atomic.Bool
-	// isCutOff is the result of that function for the last call of copyEntries. It is also set if this tracker is no member.
-	isCutOff atomic.Bool
-
-	copyMutex sync.Mutex        // held for one call of copyEntries
-	cursors   map[string]Cursor // by the address of a member
+	group   Group
+	webhook *Webhook // may be nil
+	logger  *slog.Logger
+	changes wakeup.Signal
 }
 
-// NewService loads the log. Serve Path with the result, and call Run.
-func NewService(config Config) (*Service, error) {
-	log, err := openLog(config.StateDirectory, maxLogSize, config.Logger)
-	if err != nil {
-		return nil, err
-	}
-	return &Service{config: config, log: log, views: make(chan consensus.ControllerView, maxQueuedViewCount), startedAt: time.Now()}, nil
+// NewService returns the handler of Path. webhook may be nil.
+func NewService(group Group, webhook *Webhook, logger *slog.Logger) *Service {
+	return &Service{group: group, webhook: webhook, logger: logger, changes: wakeup.NewSignal()}
 }
 
-// Run records, copies, saves and delivers events until ctx is cancelled.
-func (s *Service) Run(ctx context.Context) {
-	s.dialer = transport.NewDialer(s.config.Credentials, transport.Options{})
-	defer s.dialer.Close()
-	var workers sync.WaitGroup
-	workers.Go(func() { s.runRecorder(ctx) })
-	workers.Go(func() { s.runReplication(ctx) })
-	if s.config.Webhook != nil {
-		workers.Go(func() { s.runDeliveries(ctx) })
-	}
-	s.log.runSaver(ctx, s.config.Logger)
-	workers.Wait()
-	if err := s.log.saveEntries(); err != nil {
-		s.config.Logger.Error("event log not saved", "error", err)
-	}
-}
+// NotifyChange makes Run search for new events. It never blocks.
+func (s *Service) NotifyChange() { s.changes.Notify() }
 
-// ObserveController queues view for the recorder. It never blocks: a full queue drops its oldest view. Its calls must not overlap.
-func (s *Service) ObserveController(view consensus.ControllerView) {
-	if len(s.views) == cap(s.views) {
-		select {
-		case <-s.views:
-		default:
+// isSender reports whether this tracker is in a working group, in which no member that precedes it has a working webhook.
+func (s *Service) isSender() bool {
+	view := s.group.GetView()
+	for _, member := range view.Members {
+		if member.IsSelf || member.HasWebhook {
+			return member.IsSelf && view.WriteError == nil
 		}
 	}
-	s.views <- view
+	return false
+}
+
+// Run posts each undelivered event while this tracker is the sender, until ctx is cancelled.
+func (s *Service) Run(ctx context.Context) {
+	if s.webhook == nil {
+		return
+	}
+	delays := backoff.NewExponentialBackOff()
+	delays.MaxInterval = maxRetryInterval
+	var postedID string // of the last event that the webhook has accepted from this process
+	var failingSince time.Time
+	for s.group.SetWebhook(true); ctx.Err() == nil; {
+		var gap, event *events.Event
+		s.group.ReadState(func(state *consensus.State) { gap, event = state.Events.FindUndelivered(postedID) })
+		if s.group.ProposeDelivery(postedID); event == nil || !s.isSender() {
+			waitContext, cancel := context.WithTimeout(ctx, checkInterval)
+			s.changes.Wait(waitContext)
+			cancel()
+			continue
+		}
+		startTime := time.Now()
+		err := s.deliverEvent(ctx, gap, event)
+		if err == nil {
+			if postedID = event.ID; !failingSince.IsZero() {
+				s.logger.Info("webhook accepts events again")
+				delays.Reset()
+				s.group.SetWebhook(true)
+			}
+			failingSince = time.Time{}
+			continue
+		}
+		if failingSince.IsZero() && ctx.Err() == nil {
+			s.logger.Warn("webhook has not accepted an event; retrying", "event_id", event.ID, "error", err)
+			failingSince = startTime
+		}
+		takeover := time.AfterFunc(takeoverTimeout-time.Since(failingSince), func() { s.group.SetWebhook(false) })
+		wakeup.Sleep(ctx, delays.NextBackOff())
+		takeover.Stop()
+	}
+}
+
+// deliverEvent posts gap, unless that is nil, and then event.
+func (s *Service) deliverEvent(ctx context.Context, gap, event *events.Event) error {
+	if gap != nil {
+		if err := s.webhook.postEvent(ctx, gap); err != nil {
+			return err
+		}
+	}
+	return s.webhook.postEvent(ctx, event)
 }

@@ -14,20 +14,12 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/singleflight"
 
 	"rackswarm/internal/core/events"
-	"rackswarm/internal/support/wakeup"
 )
 
-const (
-	deliveryTimeout = 10 * time.Second
-	// maxRetryInterval limits the mean delay between two attempts.
-	maxRetryInterval = 20 * time.Second
-	// takeoverTimeout is how long the deliveries of a member fail before the next one posts too.
-	takeoverTimeout = deliveryTimeout
-)
+const deliveryTimeout = 10 * time.Second
 
 // Webhook is an HTTP endpoint that receives events. No error has its token, or any part of its URL but the host.
 type Webhook struct {
@@ -117,51 +109,4 @@ func redactRequestError(err error) error {
 		return cause
 	}
 	return errors.New("the connection has ended without a valid HTTP response")
-}
-
-// runDeliveries posts each undelivered event while this tracker is the sender, until ctx is cancelled.
-func (s *Service) runDeliveries(ctx context.Context) {
-	delays := backoff.NewExponentialBackOff()
-	delays.MaxInterval = maxRetryInterval
-	for isFailing := false; ctx.Err() == nil; {
-		gap, event := s.log.findUndelivered()
-		if event == nil || !s.isSender.Load() {
-			s.log.deliveryRequests.Wait(ctx)
-			continue
-		}
-		startTime := time.Now()
-		err := s.deliverEvent(ctx, gap, event)
-		switch {
-		case err == nil && isFailing:
-			s.config.Logger.Info("webhook accepts events again")
-			delays.Reset()
-			s.failingSince.Store(nil)
-		case err != nil && !isFailing && ctx.Err() == nil:
-			s.config.Logger.Warn("webhook has not accepted an event; retrying", "event_id", event.ID, "error", err)
-			s.failingSince.Store(&startTime)
-		}
-		if isFailing = err != nil; isFailing {
-			wakeup.Sleep(ctx, delays.NextBackOff())
-		}
-	}
-}
-
-// canDeliver implements Page.HasWebhook.
-func (s *Service) canDeliver() bool {
-	failingSince := s.failingSince.Load()
-	return s.config.Webhook != nil && !s.isCutOff.Load() && (failingSince == nil || time.Since(*failingSince) < takeoverTimeout)
-}
-
-// deliverEvent posts gap, unless that is nil, and then event.
-func (s *Service) deliverEvent(ctx context.Context, gap, event *events.Event) error {
-	if gap != nil {
-		if err := s.config.Webhook.postEvent(ctx, gap); err != nil {
-			return err
-		}
-	}
-	if err := s.config.Webhook.postEvent(ctx, event); err != nil {
-		return err
-	}
-	s.log.mergeEntries(entry{DeliveredID: event.ID})
-	return nil
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/events"
 )
 
@@ -77,25 +76,6 @@ func TestWebhookRetriesOnANewConnectionWithTheCurrentToken(t *testing.T) {
 		require.Equal(t, "HTTP/2.0 Bearer "+token, request.Proto+" "+request.Header.Get("Authorization"))
 	}
 	require.Equal(t, 2, connectionCount)
-}
-
-func TestMemberThatCannotCopyNewEventsLeavesTheWebhookToAnother(t *testing.T) {
-	t.Parallel()
-	members, failure := []consensus.Member{{IsSelf: true}, {Role: consensus.RoleLeader}, {}}, io.EOF
-	for errs, expected := range map[[3]error]bool{{}: true, {2: failure}: true, {1: failure}: false, {1: failure, 2: failure}: false} {
-		service := &Service{config: Config{Webhook: &Webhook{}}}
-		service.isCutOff.Store(isCutOff(members, errs[:]))
-		require.Equal(t, expected, service.canDeliver(), errs)
-	}
-	require.True(t, isCutOff(make([]consensus.Member, 3), []error{nil, failure, failure}), "no leader is known")
-}
-
-func TestFullQueueKeepsTheNewestViewsWithoutBlocking(t *testing.T) {
-	t.Parallel()
-	service := &Service{views: make(chan consensus.ControllerView, 1)}
-	service.ObserveController(consensus.ControllerView{})
-	service.ObserveController(consensus.ControllerView{IsCurrent: true})
-	require.True(t, (<-service.views).IsCurrent)
 }
 
 func TestBlockedTokenReadFailsTheDelivery(t *testing.T) {

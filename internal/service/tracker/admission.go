@@ -12,7 +12,7 @@ import (
 
 // A session is admitted once its node's record is known to share an ancestor with the
 // tracker's. Until then it has no name, neither sends nor receives the membership,
-// and counts in no quorum. So a node of another fleet has no effect on this one.
+// and is no voter. So a node of another fleet has no effect on this one.
 
 // recordRelation relates the record on a node's disk to the tracker's newest.
 type recordRelation uint8
@@ -112,14 +112,8 @@ func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bo
 	t.admitted = nil
 	_, isMember := t.replica.FindMember(name)
 	candidate.node, candidate.hasNewName = t.nodes[name], !isMember
-	candidate.node.witness.hasLostDisk = candidate.node.witness.hasLostDisk || candidate.hello.GetHasLostDisk()
-	candidate.node.witness.hasStaleDisk, candidate.node.witness.isContinuous = candidate.hello.GetHasStaleDisk(), candidate.hello.GetIsContinuous()
-	candidate.node.witness.hasConnected, candidate.node.witness.hasClosedSession = true, false
-	if !relation.isConflict() {
-		t.events.ObserveCheckpoint(candidate.hello.GetEventCheckpoint())
-	}
 	t.resolveDigest(candidate)
-	t.updateWitness(candidate)
+	candidate.node.storedPosition, candidate.node.hasClosedSession = candidate.storedPosition, false
 	t.reconcileNode(candidate.node, now)
 	return true, nil
 }

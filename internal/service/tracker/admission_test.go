@@ -36,7 +36,7 @@ func TestEmptyTrackerDoesNotFollowTheStrayNodeThatConnectsFirst(t *testing.T) {
 		f.advance(time.Second)
 		f.connect(nodes...)
 		f.advance(minCatchUpTime)
-		require.NoError(t, f.checkWitnessesSince(f.startedAt))
+		require.NoError(t, f.CheckReadiness())
 		require.Equal(t, expected, f.ledger.GetNewest())
 		require.Len(t, f.listStates(), len(nodes))
 		require.Zero(t, stray.receivedEntryCount)

@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/eventlog"
+	"rackswarm/internal/service/trackergroup"
 	"rackswarm/internal/service/transport"
 )
 
@@ -30,7 +31,7 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 		_, path, _ := strings.Cut(pattern, " ")
 		server.AllowPublishers(path)
 	}
-	mux.Handle("POST "+trackerpb.PathSubmit, transport.NewHandler(maxRequestSize, t.submitRecord))
+	mux.Handle("POST "+trackerpb.PathSubmit, transport.NewHandler(maxRequestSize+trackerpb.MaxMessageSize, t.submitRecord))
 	handleReadOnly("POST "+trackerpb.PathHead, transport.NewHandler(maxRequestSize, t.getHead))
 	mux.Handle("POST "+trackerpb.PathDiscovery, transport.NewHandler(maxRequestSize, t.getDiscovery))
 	mux.Handle("POST "+trackerpb.PathProbe, transport.NewHandler(maxRequestSize, t.group.ProbeAddress))
@@ -41,14 +42,19 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	handleReadOnly("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))
 	handleReadOnly("GET "+trackerpb.PathReports, t.requireCaughtUp(http.HandlerFunc(t.serveReports)))
 	server.AllowPublishers(trackerpb.PathSubmit, trackerpb.PathDiscovery, trackerpb.PathProcess)
+	mux.HandleFunc("GET "+trackerpb.PathBackup, t.serveBackup)
 	t.registerRereads(server, mux)
 	routes := http.NewServeMux()
 	routes.Handle("/", transport.RequireOperator(mux))
 	routes.Handle("POST "+trackerpb.PathRelay, transport.NewHandler(trackerpb.MaxMessageSize, t.listRelayedReports))
 	routes.Handle("POST "+trackerpb.PathHolders, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listHolders)))
 	handleReadOnly("GET "+eventlog.Path, t.events)
-	routes.Handle("GET "+eventlog.Path, t.events) // for the other members
 	server.HandleOtherVersion(trackerpb.StreamProtocol, t.refuseOtherVersion)
+	routes.Handle("POST "+trackerpb.PathProcess, transport.NewHandler(maxRequestSize, func(context.Context, *trackerpb.Empty) (*trackerpb.Process, error) {
+		return &trackerpb.Process{Id: t.group.GetProcessID()}, nil
+	}))
+	routes.Handle("POST "+trackerpb.PathNewest, trackergroup.NewNewestHandler(t.ledger,
+		func(ctx context.Context, _ uint32) error { return t.confirmNewest(ctx) }, func() []string { return t.group.GetView().ListVoterAddresses() }))
 	t.group.Register(server, routes)
 	return routes
 }
@@ -96,7 +102,24 @@ func (t *Tracker) removeNodes(ctx context.Context, request *trackerpb.RemoveNode
 		return response, nil
 	}
 	t.reconcileRequests.Notify()
-	return response, t.save()
+	if !t.ledger.GetNewest().HasGroup() {
+		return response, t.save()
+	}
+	if t.commitMembers(ctx, t.listTombstones(request.GetNames())) != nil {
+		return nil, t.newGroupError()
+	}
+	return response, nil
+}
+
+func (t *Tracker) listTombstones(names []string) (tombstones []*trackerpb.Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, name := range names {
+		if t.replica.IsRemoved(name) {
+			tombstones = append(tombstones, t.replica.FindEntry(name))
+		}
+	}
+	return tombstones
 }
 
 func (t *Tracker) addTombstone(name string, isDryRun bool) trackerpb.RemoveNodeResponse_Outcome {
@@ -108,7 +131,7 @@ func (t *Tracker) addTombstone(name string, isDryRun bool) trackerpb.RemoveNodeR
 		// The connection of a host that lost power stays open, but answers no probe.
 		known.owner.sendProbe(now)
 		return trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING
-	case !isMember && !t.replica.IsRemoved(name) && !isVoter(t.ledger.GetNewest().GetState(), name): // A voter can outlast its tombstone.
+	case !isMember && !t.replica.IsRemoved(name):
 		return trackerpb.RemoveNodeResponse_OUTCOME_UNKNOWN_NAME
 	case !isMember || isDryRun:
 		return trackerpb.RemoveNodeResponse_OUTCOME_REMOVED

@@ -1,12 +1,16 @@
 package tracker
 
 import (
+	"context"
+	"time"
+
 	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/support/wakeup"
 )
 
-// sessionAssignments are the assignments that follow from controller.saved and the last report of a session.
+// sessionAssignments are the assignments that follow from controller.published and the last report of a session.
 type sessionAssignments struct {
 	version, groupID uint64
 	channels         []channelAssignment
@@ -20,14 +24,32 @@ type channelAssignment struct {
 	channelName string
 }
 
+// encodeState is rollout.EncodeState, once for all snapshots. The caller must not modify the result.
+func (c *controller) encodeState(state rollout.State) *trackerpb.ControllerChange {
+	encoded := c.encodedState.Load()
+	if encoded == nil || encoded.GetVersion() != state.Version {
+		encoded = rollout.EncodeState(state)
+		c.encodedState.Store(encoded)
+	}
+	return encoded
+}
+
+// runAssignments publishes the assignments of each committed state, until ctx is cancelled.
+func (t *Tracker) runAssignments(ctx context.Context) {
+	for t.controller.publishRequests.Wait(ctx) {
+		startedAt := time.Now()
+		t.publishAssignments(t.group.GetControllerView())
+		wakeup.Sleep(ctx, min(controllerIdleFactor*time.Since(startedAt), controllerInterval))
+	}
+}
+
 // publishAssignments wakes the sessions whose assignments view changes.
 func (t *Tracker) publishAssignments(view consensus.ControllerView) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.logRolloutChanges(t.controller.saved.Log.State, view.Log.State); t.controller.hasUnsavedSuccess(view.Log.State) {
-		t.observation.notifyChange() // selectShownState has withheld view.
-	}
-	t.controller.saved, t.controller.fleet = view, view.Log.State.ApplyRollbacks(view.Newest.GetState())
+	t.logRolloutChanges(t.controller.published.Log.State, view.Log.State)
+	t.observation.notifyChange()
+	t.controller.published, t.controller.fleet = view, view.Log.State.ApplyRollbacks(view.Newest.GetState())
 	for _, open := range t.listSessions() {
 		t.updateAssignments(open)
 	}
@@ -35,10 +57,10 @@ func (t *Tracker) publishAssignments(view consensus.ControllerView) {
 
 // updateAssignments derives the assignments of a session, and wakes it if they have changed. It requires t.mutex.
 func (t *Tracker) updateAssignments(current *session) {
-	own, state := &current.assignments, &t.controller.saved.Log.State
+	own, state := &current.assignments, &t.controller.published.Log.State
 	var activations []activationReport
 	var version, groupID uint64
-	if own.isOwner = current.isOwner(); own.isOwner && t.controller.saved.IsCurrent && !current.member.IsOrigin {
+	if own.isOwner = current.isOwner(); own.isOwner && t.controller.published.IsCurrent && !current.member.IsOrigin {
 		activations, version, groupID = current.report.activations, state.Version, t.controller.fleet.Trackers.ID
 	}
 	if own.version = version; groupID != own.groupID || len(activations) != len(own.channels) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/consensus"
-	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
@@ -50,7 +49,7 @@ func (t *Tracker) buildConsistentHead(ctx context.Context, request *trackerpb.He
 	if err != nil || request.GetConsistency() == trackerpb.HeadRequest_CONSISTENCY_CONFIRMED && t.group.ConfirmNewest(groupContext) != nil {
 		return nil, t.newGroupError()
 	}
-	return t.buildHead(), nil
+	return t.buildLocalHead(ctx)
 }
 
 func (t *Tracker) buildLocalHead(ctx context.Context) (*trackerpb.Head, error) {
@@ -68,13 +67,10 @@ func (t *Tracker) buildHead() *trackerpb.Head {
 	for _, warning := range t.listWarnings() {
 		head.Warnings = append(head.Warnings, warning.Text)
 	}
-	state, dropped := newest.GetState(), t.findDroppedVoters(newest)
-	witness.RestoreVoters(&state, dropped)
+	state := newest.GetState()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	voters, canReplaceVoters := t.proposeVoters(state, now)
-	head.Voters, head.CanReplaceVoters, head.DroppedVoters = record.EncodeVoters(voters), canReplaceVoters, record.EncodeVoters(dropped)
 	head.IsRecoveryAccepted = !state.IsRecoveryAccepted && hasKeyFromBeforeRecovery(state) && t.checkRecoveryAccepted(state.Position) == nil
 	for entry, known := range t.iterateMembers() {
 		isReachable, details := known.isReachable(now), known.lastReport.details
@@ -94,8 +90,8 @@ func (t *Tracker) buildHead() *trackerpb.Head {
 // buildGroupStatus must not be called with t.mutex held.
 func (t *Tracker) buildGroupStatus() *trackerpb.GroupStatus {
 	view, status := t.group.GetView(), &trackerpb.GroupStatus{}
-	for _, member := range view.Members {
-		status.Members = append(status.Members, &trackerpb.GroupMember{Address: member.Address, Role: string(member.Role)})
+	for _, member := range slices.Concat(view.Members, view.NodeVoters) {
+		status.Members = append(status.Members, &trackerpb.GroupMember{Address: member.Address, NodeName: member.NodeName, Role: string(member.Role)})
 	}
 	if view.WriteError != nil && !errors.Is(view.WriteError, consensus.ErrNoGroup) {
 		status.Problem = view.WriteError.Error()
@@ -157,26 +153,30 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
 	isRecovery := submitted.State.Action == record.ActionRecoverGroup
-	if err := t.checkAnyNodeReachable(); err != nil && !request.GetSkipsQuorum() && !isRecovery {
-		return nil, newUnavailableError(cmp.Or(t.group.GetView().WriteError, fmt.Errorf("record %s waits for a quorum: %w", submitted.State.Position, err)))
-	}
 	if err := t.checkKeyIsCurrent(parent, submitted); err != nil {
 		return nil, newUnavailableError(err)
 	}
 	if err := t.checkRecoveryBase(ctx, parent, submitted); err != nil {
 		return nil, newUnavailableError(err)
 	}
+	source, err := t.buildSource(parent, submitted, request.GetBackup())
+	if err != nil {
+		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
+	}
 	forks := t.ledger.ListForks()
 	groupContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)
 	defer cancel()
-	switch outcome := t.group.Commit(groupContext, parent, submitted, request.GetTrackerAddress()); {
-	case outcome == consensus.OutcomeCommitted && request.GetSkipsQuorum():
+	switch outcome := t.group.Commit(groupContext, parent, submitted, source, request.GetTrackerAddress()); {
+	case outcome == consensus.OutcomeCommitted && request.GetIsProvisional():
 		return &trackerpb.SubmitResponse{IsCommitted: true}, nil
 	case outcome == consensus.OutcomeCommitted:
 		if isRecovery {
 			t.enqueueAncestors(append(listEnvelopes(forks), parent.GetEnvelope()))
 		}
-		return t.confirmQuorum(ctx, submitted)
+		if t.group.WaitUntilSettled(groupContext, submitted) != nil {
+			return nil, t.newGroupError()
+		}
+		return &trackerpb.SubmitResponse{IsCommitted: true}, nil
 	case outcome == consensus.OutcomeRejected && t.group.GetView().WriteError == nil: // otherwise its history may not be the group's
 		if len(request.GetParentEnvelope()) > 0 {
 			parent = nil // The caller may not read patches.
@@ -202,27 +202,45 @@ func (t *Tracker) verifySubmission(request *trackerpb.SubmitRequest) (parent, su
 	return parent, submitted, t.checkAuthorization(parent, submitted)
 }
 
-// confirmQuorum waits for a quorum of committed, and then has the leader confirm its
-// majority. Any later cluster therefore asks the nodes after they have stored the record.
-func (t *Tracker) confirmQuorum(ctx context.Context, committed *record.Record) (*trackerpb.SubmitResponse, error) {
-	if err := t.waitForCopies(ctx, committed); err != nil {
-		return nil, newUnavailableError(fmt.Errorf("record %s is committed, but the loss of a tracker could undo it: %w", committed.State.Position, err))
+// buildSource returns nil unless submitted, a child of parent, forms or recovers the group. backup may be empty.
+func (t *Tracker) buildSource(parent, submitted *record.Record, backup []byte) (source *consensus.Source, err error) {
+	if submitted.State.Trackers.ID == parent.GetState().Trackers.ID {
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, groupWaitTimeout)
-	defer cancel()
-	if t.group.ConfirmNewest(ctx) != nil {
-		return nil, t.newGroupError()
+	source = &consensus.Source{History: t.listCommandExcerpts()}
+	if len(backup) > 0 {
+		source.Backup, err = consensus.DecodeBackup(backup, func(envelope []byte) (*record.Record, error) { return t.ledger.Verify(envelope) })
+	} else if !parent.HasGroup() && parent != nil {
+		source.Backup = t.ungroupedState
 	}
-	t.confirmDisk()
-	return &trackerpb.SubmitResponse{IsCommitted: true}, nil
+	return source, err
+}
+
+// serveBackup answers with a state that includes every command that was confirmed before the request.
+func (t *Tracker) serveBackup(response http.ResponseWriter, request *http.Request) {
+	if t.confirmNewest(request.Context()) != nil {
+		transport.WriteError(response, t.newGroupError())
+		return
+	}
+	var backup []byte
+	t.group.ReadState(func(state *consensus.State) { backup = consensus.EncodeBackup(state) })
+	_, _ = response.Write(backup) // The client detects a truncated response.
 }
 
 // newGroupError returns the status 503 of a request that the group has not answered.
 func (t *Tracker) newGroupError() error {
 	status := t.buildGroupStatus()
-	problem := cmp.Or(status.GetProblem(), status.GetCommandProblem(), fmt.Sprintf("no majority of the tracker group has answered within %s", groupWaitTimeout))
+	problem := cmp.Or(status.GetProblem(), status.GetCommandProblem(), describeError(t.ledger.GetStoreError()), fmt.Sprintf("no majority of the tracker group has answered within %s", groupWaitTimeout))
 	if fork := t.findConflicts().describeFork(); !strings.Contains(problem, fork) {
 		problem += "; " + fork
 	}
 	return newUnavailableError(errors.New(problem))
+}
+
+// describeError returns "" for nil.
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
 }

@@ -74,7 +74,7 @@ func (t *Tracker) isEmptiedMember() bool {
 	t.learnOwnAddress()
 	// A member of a recovery on offer, which the view lists, has lost nothing unless it was one before.
 	members := t.ledger.GetNewest().GetState().Trackers
-	return t.hasLostDisk.Load() && slices.ContainsFunc(t.group.GetView().Members, func(member consensus.Member) bool {
+	return t.group.GetView().HasLostDisk && slices.ContainsFunc(t.group.GetView().Members, func(member consensus.Member) bool {
 		return member.IsSelf && members.HasMember(member.Address)
 	})
 }

@@ -3,10 +3,7 @@ package tracker
 import (
 	"context"
 	"slices"
-	"sort"
 	"time"
-
-	"rackswarm/internal/core/witness"
 )
 
 // confirmation is the tracker's last evidence that its ledger holds every successful command. A node may activate
@@ -26,22 +23,17 @@ func (t *Tracker) confirmSessions() (isComplete bool) {
 	if !t.isCaughtUp() {
 		return false
 	}
-	view, waiting := t.group.GetView(), slices.DeleteFunc(t.listSessions(), t.isConfirmed)
-	if t.hasMembership = t.hasMembership || view.WriteError == nil; view.WriteError == nil && len(waiting) > 0 {
+	if !slices.ContainsFunc(t.listSessions(), func(open *session) bool { return !t.isConfirmed(open) }) {
+		return true
+	}
+	if !t.ledger.GetNewest().HasGroup() { // No command can have succeeded without a group.
+		t.confirmation.validAt = time.Now()
+		return true
+	}
+	if t.group.GetView().WriteError == nil {
 		t.confirmationRequests.Notify()
 	}
-	slices.SortFunc(waiting, func(a, b *session) int { return a.openedAt.Compare(b.openedAt) })
-	if view.WriteError == nil && len(waiting) > 0 && time.Since(waiting[0].openedAt) < groupWaitTimeout {
-		return false // The leader is about to answer, and the search makes several passes over the fleet.
-	}
-	confirmedCount := sort.Search(len(waiting), func(index int) bool {
-		isRecent := func(state witnessState) bool { return !state.answeredAt.Before(waiting[index].openedAt) }
-		return t.checkAnswers(view.PeerNodeCount, witness.Poll.CheckQuorum, isRecent) != nil
-	})
-	if confirmedCount > 0 {
-		t.confirmation.validAt = waiting[confirmedCount-1].openedAt
-	}
-	return confirmedCount == len(waiting)
+	return false
 }
 
 // runConfirmations has the leader confirm the ledger on request, until ctx is cancelled.

@@ -25,16 +25,13 @@ const (
 
 // controller connects the rollout controller to the sessions.
 type controller struct {
-	filePath                   string
-	passRequests, saveRequests wakeup.Signal
-	encodedState               atomic.Pointer[trackerpb.ControllerChange]
+	passRequests, publishRequests wakeup.Signal
+	encodedState                  atomic.Pointer[trackerpb.ControllerChange]
 
 	// Tracker.mutex guards these.
-	// saved is the view of the last attempt to save the state. Sessions receive their assignments from it.
-	saved consensus.ControllerView
-	fleet record.State // of saved, with its rollbacks
-	// shown is the last result of selectShownState.
-	shown rollout.State
+	// published is the view from which the sessions have their assignments.
+	published consensus.ControllerView
+	fleet     record.State // of published, with its rollbacks
 	// servers is the last result of listControlledServers.
 	servers map[string][]rollout.Server
 	// relayedReports holds, by node name, the reports that the leader has from other members.
@@ -48,7 +45,7 @@ type controller struct {
 
 func (c *controller) notifyChange() {
 	c.passRequests.Notify()
-	c.saveRequests.Notify()
+	c.publishRequests.Notify()
 }
 
 // runController advances the rollouts while this tracker leads, until ctx is cancelled.
@@ -59,7 +56,7 @@ func (t *Tracker) runController(ctx context.Context) {
 		startedAt := time.Now()
 		if view := t.group.GetControllerView(); !view.LeaderSince.IsZero() && t.isCaughtUp() {
 			if entry := view.Log.NewEntry(t.buildControllerInput(view), uint64(startedAt.UnixMicro())); entry != nil {
-				t.group.ProposeControllerEntry(view, entry)
+				t.group.ProposeControllerEntry(entry)
 			}
 		}
 		if !wakeup.Sleep(ctx, max(min(controllerIdleFactor*time.Since(startedAt), controllerInterval), t.scaleByNodeCount(controllerGapPerNode))) {

@@ -95,8 +95,8 @@ func TestDepartureProvesToAnEmptiedTrackerThatTheServerHasTheRecovery(t *testing
 		f.depart(nodes[:2]...)
 		f.advance(time.Second)
 		f.restart(t.TempDir())
-		nodes[2].isContinuous = true
-		require.Error(t, f.checkResumptionWith(nodes[2]))
+		f.connect(nodes[2])
+		f.advance(2 * maxUploadWaitTime)
 		next.Action = record.ActionPublish
 		require.NoError(t, f.checkKeyIsCurrent(recovery, &record.Record{State: next}))
 	})
@@ -121,7 +121,8 @@ func TestRecordRemembersThatARecoveryWasAccepted(t *testing.T) {
 		require.NoError(t, f.checkKeyIsCurrent(recovery, accepted))
 
 		f.restart(t.TempDir())
-		require.Error(t, f.checkResumptionWith(nodes[2]))
+		f.connect(nodes[2])
+		f.advance(2 * maxUploadWaitTime)
 		next.Action = record.ActionPublish
 		require.ErrorContains(t, f.checkKeyIsCurrent(recovery, &record.Record{State: next}), "only 1 of 3 servers")
 		require.NoError(t, f.checkKeyIsCurrent(accepted, &record.Record{State: next}))

@@ -10,8 +10,8 @@ import (
 
 const (
 	fileName = "tracker.pb"
-	// saveInterval bounds what a crash loses. The nodes restore all of it,
-	// except the last report of a node that stays down.
+	// saveInterval bounds what a crash loses of the link counters, and of the last report of a node that
+	// stays down. The file has the membership too, until the tracker has a log.
 	saveInterval = time.Second
 	// saveGapPerNode extends it in a large fleet, while only reports and ephemeral entries change.
 	saveGapPerNode = time.Millisecond
@@ -30,7 +30,6 @@ func (t *Tracker) loadState() error {
 	if err := errors.Join(err, tableError); err != nil {
 		t.logger.Warn("tracker state is damaged; it will be restored from the nodes", "error", err)
 	}
-	t.hasMembership = len(t.replica.ListMembers()) > 0
 	for _, saved := range file.GetReports() {
 		loaded := &report{details: saved.GetDetails(), progress: saved.GetProgress(), activations: decodeActivations(saved.GetDetails(), nil, time.Time{})}
 		t.getOrCreateNode(saved.GetName()).lastReport = loaded
@@ -52,9 +51,7 @@ func (t *Tracker) runSaver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		t.learnOwnAddress()
 		t.ledger.RetryStore()
-		t.confirmDisk()
 		t.mutex.Lock()
 		version := t.replica.GetLastingVersion()
 		t.mutex.Unlock()
@@ -95,7 +92,10 @@ func (t *Tracker) takeDirtyState() *trackerpb.TrackerFile {
 		return nil
 	}
 	t.isDirty = false
-	file := &trackerpb.TrackerFile{FormatVersion: trackerpb.FileFormatVersion, Membership: t.replica.ListChanges(0)}
+	file := &trackerpb.TrackerFile{FormatVersion: trackerpb.FileFormatVersion}
+	if view := t.group.GetView(); !view.HasLog || view.HasLostDisk {
+		file.Membership = t.replica.ListChanges(0)
+	}
 	for name, known := range t.nodes {
 		if !t.replica.IsRemoved(name) {
 			file.Reports = append(file.Reports, &trackerpb.LastReport{Name: name, Details: known.lastReport.details, Progress: known.lastReport.progress})

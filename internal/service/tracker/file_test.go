@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 
@@ -31,7 +32,7 @@ func TestAttemptFileIsMigrated(t *testing.T) {
 		f := newFixture(t)
 		f.startFleet(1)
 		position := record.EncodePosition(f.publish("bad").State.GetChannel(record.DefaultChannel).Active.Position)
-		require.NoError(t, trackerpb.WriteFile(f.controller.getAttemptFilePath(), &trackerpb.AttemptFile{
+		require.NoError(t, trackerpb.WriteFile(filepath.Join(f.directory, attemptFileName), &trackerpb.AttemptFile{
 			FormatVersion: trackerpb.FileFormatVersion,
 			AttemptLists: []*trackerpb.AttemptList{{Channel: record.DefaultChannel, ReleasePosition: position, Attempts: []*trackerpb.Attempt{
 				{NodeName: "crashed", Site: "ams", Rack: "r1", Outcome: trackerpb.Attempt_OUTCOME_STARTED},
@@ -66,7 +67,7 @@ func TestFailureAfterASuccessfulHookIsMigratedAsACrash(t *testing.T) {
 				{Name: record.DefaultChannel, ActiveRelease: "bad", ActivePosition: record.EncodePosition(position), HookState: string(state)},
 			}}
 			require.NoError(t, f.save())
-			require.NoError(t, trackerpb.WriteFile(f.controller.getAttemptFilePath(), &trackerpb.AttemptFile{
+			require.NoError(t, trackerpb.WriteFile(filepath.Join(f.directory, attemptFileName), &trackerpb.AttemptFile{
 				FormatVersion: trackerpb.FileFormatVersion,
 				AttemptLists: []*trackerpb.AttemptList{{
 					Channel: record.DefaultChannel, ReleasePosition: record.EncodePosition(position),

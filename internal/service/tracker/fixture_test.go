@@ -2,7 +2,6 @@ package tracker
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -24,12 +23,11 @@ import (
 type fixture struct {
 	*Tracker
 
-	t             testing.TB
-	fleet         *credentialstest.Fleet
-	ownAddress    string // at which a probe reaches the tracker; "production:7070" if empty
-	directory     string
-	peers         []*fakeNode             // connected
-	processStates map[string]processState // by address
+	t          testing.TB
+	fleet      *credentialstest.Fleet
+	ownAddress string // at which a probe reaches the tracker; "production:7070" if empty
+	directory  string
+	peers      []*fakeNode // connected
 }
 
 // fakeNode is the node side of the protocol.
@@ -37,17 +35,13 @@ type fakeNode struct {
 	pinnedFleetName string
 	identity        credentials.Identity
 
-	member       topology.Member
-	instanceID   uint64
-	table        membership.Table
-	records      []*record.Record // ascending
-	details      *trackerpb.Details
-	isSilent     bool
-	hasLostDisk  bool
-	hasStaleDisk bool
-	isContinuous bool
-	isDiskFull   bool
-	expireAfter  time.Duration
+	member      topology.Member
+	instanceID  uint64
+	table       membership.Table
+	records     []*record.Record // ascending
+	details     *trackerpb.Details
+	isSilent    bool
+	expireAfter time.Duration
 
 	session            *session
 	isClosed           bool // by the tracker
@@ -61,7 +55,7 @@ type fakeNode struct {
 
 func newFixture(tb testing.TB) *fixture {
 	tb.Helper()
-	f := &fixture{t: tb, fleet: credentialstest.NewFleet(tb), processStates: map[string]processState{}}
+	f := &fixture{t: tb, fleet: credentialstest.NewFleet(tb)}
 	f.restart(tb.TempDir())
 	return f
 }
@@ -73,7 +67,6 @@ func (f *fixture) restart(directory string) {
 	f.Tracker, err = New(Config{StateDirectory: directory, Credentials: f.fleet.Node, Ledger: ledger, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f.t, err)
 	f.directory, f.peers = directory, nil
-	f.probeProcess = func(_ context.Context, address string) processState { return f.processStates[address] }
 }
 
 func newFakeNode(name, address string) *fakeNode {
@@ -101,16 +94,13 @@ func (n *fakeNode) buildReport() *trackerpb.NodeMessage {
 	if len(n.records) > 0 {
 		inventory.RecordPosition = record.EncodePosition(n.records[len(n.records)-1].State.Position)
 	}
-	if n.isDiskFull {
-		inventory.UnstoredPosition = record.EncodePosition(n.receivedPosition)
-	}
 	return &trackerpb.NodeMessage{Inventory: inventory, Details: n.details}
 }
 
 func (n *fakeNode) buildHello() *trackerpb.NodeMessage {
 	message := n.buildReport()
-	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID, PinnedFleetName: n.pinnedFleetName, HasLostDisk: n.hasLostDisk, HasStaleDisk: n.hasStaleDisk}
-	message.Hello.IsContinuous, message.Hello.AcceptsCompressedMembership = n.isContinuous, true
+	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID, PinnedFleetName: n.pinnedFleetName}
+	message.Hello.AcceptsCompressedMembership = true
 	message.Hello.Member.ExpireAfterMilliseconds = uint64(n.expireAfter.Milliseconds())
 	return message
 }
@@ -155,7 +145,7 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 		require.NoError(f.t, err)
 		received, err := record.Verify(f.fleet.Node, peer.envelope)
 		require.NoError(f.t, err)
-		if peer.receivedPosition = received.State.Position; !peer.isDiskFull && (len(peer.records) == 0 || received.Includes(peer.records[len(peer.records)-1])) {
+		if peer.receivedPosition = received.State.Position; len(peer.records) == 0 || received.Includes(peer.records[len(peer.records)-1]) {
 			peer.records = append(peer.records, received)
 		}
 	}
@@ -186,6 +176,16 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 	}
 }
 
+// runCommand stores a record of a group without effect, as the log does, and sends it to the nodes.
+func (f *fixture) runCommand() *record.Record {
+	next, err := record.DeriveChild(f.fleet.Operator, f.ledger.GetNewest())
+	require.NoError(f.t, err)
+	next.Action, next.Trackers = record.ActionConfirm, record.TrackerGroup{ID: 1, Addresses: []string{"production:7070"}}
+	committed := f.submit(next)
+	f.advance(time.Second)
+	return committed
+}
+
 // submit signs and accepts state as the next record.
 func (f *fixture) submit(state record.State) *record.Record {
 	var err error
@@ -207,6 +207,9 @@ func newRelease(name string) *record.Release {
 }
 
 func (f *fixture) remove(name string) trackerpb.RemoveNodeResponse_Outcome {
+	if f.ledger.GetNewest().HasGroup() { // The fixture runs no log.
+		return f.addTombstone(name, false)
+	}
 	response, err := f.removeNodes(f.t.Context(), &trackerpb.RemoveNodeRequest{Names: []string{name}})
 	require.NoError(f.t, err)
 	return response.GetOutcomes()[0]

@@ -40,7 +40,7 @@ type load struct {
 
 // lockForSession takes t.mutex on behalf of current.
 func (t *Tracker) lockForSession(current *session) {
-	if t.isAwaitedByCommands(current.member) {
+	if current.member.IsOrigin {
 		t.mutex.Lock()
 	} else {
 		t.lockWithLowPriority()

@@ -161,14 +161,12 @@ func TestWaitForAnUploadSlotIsNoSilence(t *testing.T) {
 	})
 }
 
-func TestCommandAndItsWitnessPassBlockedSessions(t *testing.T) {
+func TestCommandPassesBlockedSessions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		witness := f.startFleet(2)[0]
+		f.startFleet(2)
 		f.sessionGate.Lock()
-		committed := f.submit(record.State{Action: record.ActionPause, Voters: record.Voters{WitnessNames: []string{witness.member.Name}}})
-		f.exchangeMessages(witness)
-		require.NoError(t, f.waitForCopies(t.Context(), committed))
+		f.submit(record.State{Action: record.ActionPause})
 		require.EqualValues(t, 2, f.buildHead().GetServerCount())
 	})
 }

@@ -35,7 +35,7 @@ func (t *Tracker) ListCollectors() []prometheus.Collector {
 
 var (
 	caughtUpMetric     = newMetric("tracker_caught_up", "1 once the tracker has caught up after a start or a pause. The fleet metrics are absent until then.")
-	canCommitMetric    = newMetric("tracker_can_commit", "0 while the tracker cannot commit a record to its group, or no node can store it.")
+	canCommitMetric    = newMetric("tracker_can_commit", "0 while the tracker cannot commit a record to its group.")
 	pausedMetric       = newMetric("fleet_paused", "1 while distribution is paused.")
 	readyOriginsMetric = newMetric("fleet_ready_origins", "Origins that accept publications.")
 	duplicatesMetric   = newMetric("fleet_duplicate_nodes", "Live nodes whose name belongs to another live node.")

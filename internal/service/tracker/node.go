@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"rackswarm/internal/format/record"
 )
 
 // maxSessionsPerName limits the processes that claim one name.
@@ -16,7 +18,10 @@ type node struct {
 	owner     *session   // the session that the name stands for; nil if none is open
 	// lastReport is the report of the owner, or of the previous owner. It is never nil.
 	lastReport *report
-	witness    witnessState
+	// storedPosition is that of the newest record on its disk, by the last report of any session.
+	storedPosition record.Position
+	// hasClosedSession is set if its last session has ended before any timeout.
+	hasClosedSession bool
 	// otherVersionHelloAt is the time of the last hello under the name that was refused for its protocol version.
 	otherVersionHelloAt time.Time
 }

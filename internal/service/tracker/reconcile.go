@@ -100,7 +100,7 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	if minDelay > maxStartupPassDelay && t.confirmation.validAt.IsZero() && now.Sub(t.startedAt) < maxUploadWaitTime {
 		return maxStartupPassDelay, maxStartupPassDelay
 	}
-	isGroupSettled := t.settings.GetIsGroupWorking() || !t.ledger.GetNewest().HasGroup()
+	isGroupSettled := t.settings.GetWorkingGroupId() != 0 || !t.ledger.GetNewest().HasGroup()
 	if isConfirmed && isGroupSettled && len(sources) == 0 && !hasContestedName && !hasPendingExpiry && t.batch.Version == t.replica.GetVersion() {
 		return minDelay, quietReconcileInterval
 	}
@@ -215,8 +215,10 @@ func (t *Tracker) hasCaughtUp(sources []*session, now time.Time) bool {
 func (t *Tracker) updateSettings(isCaughtUp bool) {
 	settings := &trackerpb.Settings{
 		ReportIntervalMilliseconds: uint32(t.computeReportInterval().Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology, ProbeNumber: t.observation.probeNumber,
-		IsLedgerEmpty: !t.confirmation.hasRecord, IsGroupWorking: isCaughtUp && t.group.GetView().RecordError == nil,
-		ProcessId: t.group.GetProcessID(), EventCheckpoint: t.events.GetCheckpoint(), AnswersConfirmations: true,
+		IsLedgerEmpty: !t.confirmation.hasRecord,
+	}
+	if view := t.group.GetView(); view.WriteError == nil {
+		settings.WorkingGroupId, settings.VoterAddresses = t.ledger.GetNewest().GetState().Trackers.ID, view.ListVoterAddresses()
 	}
 	if !proto.Equal(settings, t.settings) {
 		t.settings, t.unconfirmedSettings = settings, proto.CloneOf(settings)

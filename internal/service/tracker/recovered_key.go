@@ -55,7 +55,7 @@ func (t *Tracker) checkRecoveryAccepted(position record.Position) error {
 	for _, server := range servers {
 		known := t.getOrCreateNode(server.Name)
 		lastPosition := cmp.Or(known.lastReport.details.GetRecordPosition(), t.replica.FindEntry(server.Name).GetDeparturePosition())
-		acceptedCount += int(countIf(cmp.Or(known.witness.storedPosition, record.DecodePosition(lastPosition)).Epoch == position.Epoch))
+		acceptedCount += int(countIf(cmp.Or(known.storedPosition, record.DecodePosition(lastPosition)).Epoch == position.Epoch))
 	}
 	if 2*acceptedCount >= max(len(servers), 1) {
 		return nil

@@ -26,7 +26,6 @@ func (f *fixture) revokeAndRemove(peer *fakeNode) {
 	next, err = record.DeriveChild(f.fleet.Operator, f.ledger.GetNewest())
 	require.NoError(f.t, err)
 	next.Action, next.RemovedNames = record.ActionRemoveNode, []string{peer.member.Name}
-	next.Voters = next.Voters.OmitNames(next.RemovedNames)
 	f.submit(next)
 	f.advance(time.Second)
 	require.True(f.t, f.replica.IsRemoved(peer.member.Name))
@@ -102,38 +101,4 @@ func TestRestartedRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker(t *testing.T
 		isRemoved = f.replica.IsRemoved("revoked")
 	})
 	knownissue.ExpectFailure(t, "a revoked and removed node that restarts beside an emptied tracker becomes a member again", !isRemoved)
-}
-
-// resumeBesideRevokedOrigin returns why an emptied tracker, which hears only the revoked origin of an ephemeral fleet, does not resume.
-func resumeBesideRevokedOrigin(t *testing.T, isSuccessorKnown bool) error {
-	t.Helper()
-	f := newFixture(t)
-	revoked := f.startOrigin("old-origin")
-	revoked.identity = f.fleet.Issue(t, credentials.Identity{Role: credentials.RoleNode, Name: "old-origin"}).GetIdentity()
-	f.advance(minCatchUpTime)
-	f.runCommand()
-	revoked.isSilent = !isSuccessorKnown
-	f.startOrigin("new-origin")
-	f.advance(time.Minute)
-	f.revokeAndRemove(revoked)
-	confirmed := f.runCommand()
-
-	f.restartEmptied()
-	revoked.isSilent = false
-	err := f.checkResumptionWith(revoked)
-	require.NotNil(t, f.ledger.GetNewest())
-	require.False(t, f.ledger.GetNewest().Includes(confirmed))
-	return err
-}
-
-func TestEmptiedTrackerAwaitsTheSuccessorOfARevokedOrigin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		require.ErrorContains(t, resumeBesideRevokedOrigin(t, true), "have not answered: new-origin")
-	})
-}
-
-func TestRevokedOriginIsNoQuorumForAnEmptiedTracker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		knownissue.ExpectFailure(t, "removed voters that keep running let an emptied tracker resume without a confirmed command", resumeBesideRevokedOrigin(t, false) == nil)
-	})
 }

@@ -60,10 +60,10 @@ type session struct {
 	hasDeparted    bool
 
 	// What the node holds, as far as the tracker knows.
-	position         record.Position // the highest that it has stored or has been sent
-	storedPosition   record.Position
-	unstoredPosition record.Position // as in trackerpb.Inventory
-	digest           uint64
+	position       record.Position // the highest that it has stored or has been sent
+	storedPosition record.Position
+	hasLog         bool // as in trackerpb.Inventory
+	digest         uint64
 	// isDigestUnknown is set while the node's table may have entries that the tracker lacks.
 	isDigestUnknown bool
 	base            *base               // nil until the first digest is known
@@ -106,7 +106,6 @@ func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
 		return
 	}
 	defer t.closeSession(current)
-	t.recordHost(current.hello.GetMember(), conn.LocalAddr().String(), conn.RemoteAddr().String())
 
 	writer, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -142,9 +141,6 @@ func (t *Tracker) openSession(ctx context.Context, conn *transport.Conn, cancel 
 	}
 	if err := conn.GetPeer().CheckNodeName(message.GetHello().GetMember().GetName()); err != nil {
 		return nil, err
-	}
-	if slices.Contains(message.GetHello().GetReplacedProcessIds(), t.group.GetProcessID()) { // The tracker's name has moved away, and back.
-		t.group.RestartVoter()
 	}
 	return t.handleHello(conn.GetPeer(), message, cancel, time.Now())
 }
@@ -208,7 +204,7 @@ func (t *Tracker) closeSession(closed *session) {
 	isClosed := func(other *session) bool { return other == closed }
 	if t.unadmitted = slices.DeleteFunc(t.unadmitted, isClosed); closed.node != nil {
 		closed.node.sessions = slices.DeleteFunc(closed.node.sessions, isClosed)
-		closed.node.witness.hasClosedSession = len(closed.node.sessions) == 0 && closed.isLive(time.Now())
+		closed.node.hasClosedSession = len(closed.node.sessions) == 0 && closed.isLive(time.Now())
 		t.reconcileNode(closed.node, time.Now())
 	}
 	t.reconcileRequests.Notify()
@@ -275,7 +271,6 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 		t.isDirty = true
 		t.counters.tableUploads.Inc()
 		t.resolveDigest(current)
-		t.updateWitness(current)
 	}
 	if uploaded != nil && current.storedPosition != (record.Position{}) {
 		uploaded.isPartial, t.uploads[current.storedPosition], current.requestedAt = current.isUploadPartial, uploaded, time.Time{}
@@ -303,7 +298,7 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 		if current.storedPosition = record.DecodePosition(inventory.GetRecordPosition()); current.storedPosition.Compare(current.position) > 0 {
 			current.position = current.storedPosition
 		}
-		current.unstoredPosition = record.DecodePosition(inventory.GetUnstoredPosition())
+		current.hasLog = inventory.GetHasLog()
 		current.digest, current.isDigestUnknown = inventory.GetMembershipDigest(), true
 	}
 	if current.node == nil && t.classifyRecord(current) == relationUnrelated {
@@ -314,7 +309,7 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 			t.updateAssignments(current)
 		}
 		t.resolveDigest(current)
-		t.updateWitness(current)
+		current.node.storedPosition = current.storedPosition
 	}
 	return nil
 }

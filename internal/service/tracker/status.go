@@ -58,8 +58,8 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 	}
 	snapshot.Envelope, snapshot.Changes = newest.GetEnvelope(), t.observation.changes.listChanges(t.ledger)
 	t.fillObservations(snapshot, probeNumber)
-	// This comes last, so that it is no older than the record and the reports, except during the save of a success.
-	snapshot.Controller = t.controller.encodeState(t.selectShownState(t.group.GetControllerView().Log.State))
+	// This comes last, so that it is no older than the record and the reports.
+	snapshot.Controller = t.controller.encodeState(t.getControllerState())
 	return snapshot
 }
 
@@ -99,7 +99,7 @@ func (t *Tracker) describeName(member *trackerpb.Member, probeNumber uint64, now
 	known := t.getOrCreateNode(member.GetName())
 	owner := describeProcess(member, known.lastReport)
 	if !known.isReachable(now) {
-		owner.UnreachableReason, owner.HasClosedSession = explainUnreachable(member, known, now), known.witness.hasClosedSession && len(known.sessions) == 0
+		owner.UnreachableReason, owner.HasClosedSession = explainUnreachable(member, known, now), known.hasClosedSession && len(known.sessions) == 0
 	}
 	processes := []*trackerpb.NodeStatus{owner}
 	for _, other := range known.sessions {

@@ -197,22 +197,6 @@ func (f *fixture) gatherSums(t *testing.T) map[string]float64 {
 	return sums
 }
 
-func TestCanCommitMetricNeedsOneNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		nodes := f.startFleet(3)
-		f.publish("v1")
-		for index, expected := range []float64{1, 1, 0} {
-			f.disconnect(nodes[index])
-			for range 2 * fleetstatus.AbsenceTimeout / reconcileInterval {
-				f.advance(reconcileInterval)
-				f.GetSnapshot() // A longer gap would count as a pause of the tracker.
-			}
-			require.Subset(t, f.gatherSums(t), map[string]float64{"rackswarm_tracker_can_commit": expected}, "%d absent servers", index+1)
-		}
-	})
-}
-
 func TestMetricsDescribeFleet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

@@ -1,9 +1,9 @@
 // Package tracker holds the membership, the newest signed record and the status
 // of a fleet. It is never on the path of a piece, and cannot sign.
 //
-// The trackers of a group order records by consensus. Nodes carry the membership
-// between them, and the records too. A tracker cannot tell whether its disk is
-// current, so after every start it collects both from the nodes.
+// The tracker group commits the records, the controller's state, the membership and the
+// events to one log; see package consensus. Nodes hold the records and the membership too,
+// and a tracker collects both from them. Reports and liveness are only in memory.
 //
 // Tracker.mutex guards all mutable state and is never held during I/O. Each
 // session has a reader, which applies the node's messages, and a writer, which
@@ -25,7 +25,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
@@ -67,15 +66,15 @@ type Tracker struct {
 	controller   controller
 	events       *eventlog.Service
 	handshakes   handshakeQueue
-	probeProcess func(ctx context.Context, address string) processState // replaced in tests
 
 	// First messages have their own budget, so that new connections delay no open session.
 	helloBudget, sessionBudget *transport.MessageBudget
 
-	continuity      *record.Continuity
-	hasLostDisk     atomic.Bool // as in consensuspb.Status
-	isDiskConfirmed atomic.Bool // confirmDisk has run since the start, and since any loss
-	mountFile       *mountFile
+	committedMembers  committedMembers
+	groupSyncRequests wakeup.Signal
+	groupView         atomic.Pointer[trackergroup.View] // the last that notifyGroupChange has seen
+	// ungroupedState is the imported state of a fleet that has yet to form its group, or nil.
+	ungroupedState *consensus.State
 
 	// rereadResults has, by ID, a channel of capacity 1 for each running forwardReread.
 	rereadResults sync.Map
@@ -90,24 +89,18 @@ type Tracker struct {
 	saveMutex            sync.Mutex    // orders the writes of filePath; taken before mutex
 	sessionGate          sync.Mutex    // see lockWithLowPriority
 
-	mutex        sync.Mutex
-	startedAt    time.Time
-	replica      replica
-	batch        membershipBatch
-	load         load
-	reportBudget reportBudget
-	nodes        map[string]*node
-	localHosts   map[string]bool // the advertised hosts of the nodes on this machine
-	unadmitted   []*session
-	admitted     []*session // caches the sessions of nodes, or is nil
-	uploads      map[record.Position]*upload
-	isOwnAddress map[string]bool // has the results of updateOwnAddresses
-	witnessProbe witnessProbe
-	confirmation confirmation
-	// confirmedVotersPosition is record.State.VotersPosition of the last record that was found durable.
-	confirmedVotersPosition record.Position
-	// hasMembership is set if the table is from the disk, or the group has worked since the start.
-	hasMembership       bool
+	mutex               sync.Mutex
+	startedAt           time.Time
+	replica             replica
+	batch               membershipBatch
+	load                load
+	reportBudget        reportBudget
+	nodes               map[string]*node
+	unadmitted          []*session
+	admitted            []*session // caches the sessions of nodes, or is nil
+	uploads             map[record.Position]*upload
+	isOwnAddress        map[string]bool // has the results of updateOwnAddresses
+	confirmation        confirmation
 	sessionCount        int
 	settings            *trackerpb.Settings // immutable; replaced on change
 	unconfirmedSettings *trackerpb.Settings // settings without IsCaughtUp
@@ -129,9 +122,8 @@ func New(config Config) (*Tracker, error) {
 		topology:             trackerpb.NewTopology(config.SiteLinks),
 		refusalLog:           rate.Sometimes{Interval: refusalLogInterval},
 		reports:              openReportStore(config.StateDirectory, config.Logger),
-		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}},
+		controller:           controller{passRequests: wakeup.NewSignal(), publishRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}},
 		counters:             newCounters(),
-		probeProcess:         probeProcess,
 		handshakes:           transport.NewHandshakeQueue(trackerpb.StreamProtocol),
 		helloBudget:          transport.NewMessageBudget(messageBudgetSize),
 		sessionBudget:        transport.NewMessageBudget(messageBudgetSize),
@@ -139,11 +131,11 @@ func New(config Config) (*Tracker, error) {
 		reconcileRequests:    wakeup.NewSignal(),
 		confirmationRequests: wakeup.NewSignal(),
 		switchConfirmations:  switchConfirmations{requests: wakeup.NewSignal()},
+		groupSyncRequests:    wakeup.NewSignal(),
 		caughtUp:             make(chan struct{}),
 		startedAt:            time.Now(),
 		nodes:                map[string]*node{},
 		reportBudget:         reportBudget{holders: map[*report]reportHolder{}},
-		localHosts:           map[string]bool{},
 		uploads:              map[record.Position]*upload{},
 		isOwnAddress:         map[string]bool{},
 		adoptions:            make(chan *record.Record, 1),
@@ -151,35 +143,15 @@ func New(config Config) (*Tracker, error) {
 	if err := tracker.loadState(); err != nil {
 		return nil, err
 	}
-	controllerState, err := tracker.loadControllerState()
-	if err != nil {
-		return nil, err
-	}
-	tracker.controller.saved.Log.State = controllerState
-	tracker.continuity = config.Ledger.TrackContinuity()
-	tracker.hasLostDisk.Store(tracker.continuity.HasStartedEmpty || tracker.continuity.HasStartedStale)
-	if tracker.continuity.HasStartedStale { // The state of any other member supersedes that of a backup.
-		controllerState = controllerState.MarkIncomplete()
-		controllerState.Version = min(controllerState.Version, rollout.DiscardedVersion)
-	}
-	tracker.mountFile = newMountFile(config.StateDirectory)
 	group, err := trackergroup.New(trackergroup.Config{
-		ControllerState: controllerState, OnControllerChange: tracker.controller.notifyChange, MayHaveOldDisk: tracker.hasLostDisk.Load() || !tracker.mountFile.isCurrent(),
-		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger,
-		CheckWitnesses: tracker.checkWitnesses, HasCopies: tracker.hasCopies, HasLostDisk: tracker.hasLostDisk.Load, CountNodes: tracker.countNodes, Logger: config.Logger,
+		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger, Logger: config.Logger,
+		Import: tracker.importFiles, OnChange: tracker.notifyGroupChange, OnMembers: tracker.committedMembers.addEntries,
 	})
 	if err != nil {
 		return nil, err
 	}
-	tracker.group, tracker.witnessProbe.sentAt = group, time.Now() // every report is later than this
-	tracker.events, err = eventlog.NewService(eventlog.Config{
-		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger, Webhook: config.Webhook, Logger: config.Logger,
-		ListMembers: func() []consensus.Member { return group.GetView().Members },
-		IsRestored:  tracker.continuity.HasStartedStale, OnCheckpoint: tracker.reconcileRequests.Notify,
-	})
-	if err != nil {
-		return nil, err
-	}
+	tracker.group, tracker.events, tracker.controller.published = group, eventlog.NewService(group, config.Webhook, config.Logger), group.GetControllerView()
+	tracker.mergeCommittedMembers()
 	tracker.updateSettings(false)
 	return tracker, nil
 }
@@ -213,7 +185,9 @@ func (t *Tracker) Run(ctx context.Context) error {
 	workers.Go(func() { t.runObserver(ctx) })
 	workers.Go(func() { t.runLagProbes(ctx) })
 	workers.Go(func() { t.runController(ctx) })
-	workers.Go(func() { t.runControllerSaver(ctx) })
+	workers.Go(func() { t.runAssignments(ctx) })
+	workers.Go(func() { t.runGroupSync(ctx) })
+	workers.Go(func() { t.runMembershipCommits(ctx) })
 	workers.Go(func() { t.runReportRelay(ctx) })
 	workers.Go(func() { t.events.Run(ctx) })
 	t.runSaver(ctx)
@@ -249,7 +223,6 @@ func (t *Tracker) isCaughtUp() bool {
 func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 	for {
 		changed := t.ledger.WatchChanges()
-		t.serveWitnessesFirst(ctx)
 		t.mutex.Lock()
 		if newest := t.ledger.GetNewest(); newest != nil {
 			t.logger.Info("newest record", "position", newest.State.Position, "action", newest.State.Action)
@@ -257,7 +230,7 @@ func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 		for _, open := range t.listSessions() {
 			open.wake.Notify()
 		}
-		if len(t.unadmitted) > 0 || len(t.uploads) > 0 || !t.confirmation.hasRecord || t.confirmation.validAt.IsZero() || !t.settings.GetIsGroupWorking() {
+		if len(t.unadmitted) > 0 || len(t.uploads) > 0 || !t.confirmation.hasRecord || t.confirmation.validAt.IsZero() || t.settings.GetWorkingGroupId() != t.ledger.GetNewest().GetState().Trackers.ID {
 			t.reconcileRequests.Notify()
 		}
 		t.mutex.Unlock()

@@ -163,7 +163,6 @@ func (t *Tracker) requestHistory(now time.Time) {
 }
 
 func (t *Tracker) storeAdopted(adopted *record.Record) {
-	t.detectStaleDisk(adopted)
 	if isNewer, err := t.ledger.Accept(adopted.Envelope); isNewer {
 		t.reconcileRequests.Notify()
 	} else if err != nil && !errors.Is(err, record.ErrForked) { // findConflicts reports a fork

@@ -59,7 +59,6 @@ func (s *Session) GetAssignment(channelName string) (assignment rollout.Assignme
 }
 
 func (s *stream) setAssignments(assignments *trackerpb.Assignments) {
-	s.assignments.Store(assignments)
 	s.session.assignments.replace(s, assignments)
 	s.session.notifyAssignments()
 }

@@ -58,11 +58,6 @@ type Head struct {
 	Warnings []string
 	// IsMinority is set if most servers follow one of Forks.
 	IsMinority bool
-	// Voters are those that a recovery should name, and also any other child of Newest if CanReplaceVoters is set.
-	Voters           record.Voters
-	CanReplaceVoters bool
-	// DroppedVoters is as in trackerpb.Head.
-	DroppedVoters record.Voters
 	// IsRecoveryAccepted is set if a child of Newest, other than a recovery, should set that field of record.State.
 	IsRecoveryAccepted bool
 
@@ -129,10 +124,10 @@ func (c *Client) requestHead(ctx context.Context, address string, consistency tr
 func (c *Client) decodeHead(address string, response *trackerpb.Head, bases ...*record.Record) (head *Head, err error) {
 	head = &Head{
 		ServerCount: int(response.GetServerCount()), ReachableServerCount: int(response.GetReachableServerCount()), GroupProblem: response.GetGroup().GetProblem(),
-		Warnings:   response.GetWarnings(),
-		IsMinority: response.GetIsMinority(), Voters: record.DecodeVoters(response.GetVoters()), CanReplaceVoters: response.GetCanReplaceVoters(),
-		IsRecoveryAccepted: response.GetIsRecoveryAccepted(), DroppedVoters: record.DecodeVoters(response.GetDroppedVoters()),
-		address: address,
+		Warnings:           response.GetWarnings(),
+		IsMinority:         response.GetIsMinority(),
+		IsRecoveryAccepted: response.GetIsRecoveryAccepted(),
+		address:            address,
 	}
 	for _, origin := range response.GetOrigins() {
 		member := origin.GetMember().ToTopologyMember()

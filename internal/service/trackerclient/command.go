@@ -71,21 +71,21 @@ type Receipt struct {
 	Newest *record.Record
 }
 
-// SubmitRecord proposes child, whose parent is nil in a new fleet, until it has a quorum
-// or is rejected, or timeout passes. After an error the record may yet take effect.
+// SubmitRecord proposes child, whose parent is nil in a new fleet, until it is confirmed
+// or rejected, or timeout passes. After an error the record may yet take effect.
 func (c *Client) SubmitRecord(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*Receipt, error) {
-	return c.submitRecord(ctx, parent, child, timeout, false)
+	return c.submitRecord(ctx, parent, child, timeout, &trackerpb.SubmitRequest{})
 }
 
-// SubmitWithoutQuorum is SubmitRecord for a record that needs only a majority of the members.
-func (c *Client) SubmitWithoutQuorum(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*Receipt, error) {
-	return c.submitRecord(ctx, parent, child, timeout, true)
+// SubmitProvisional is SubmitRecord for a record that confirms no command, and so need not wait for the group to add members.
+func (c *Client) SubmitProvisional(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*Receipt, error) {
+	return c.submitRecord(ctx, parent, child, timeout, &trackerpb.SubmitRequest{IsProvisional: true})
 }
 
-func (c *Client) submitRecord(ctx context.Context, parent, child *record.Record, timeout time.Duration, skipsQuorum bool) (*Receipt, error) {
+func (c *Client) submitRecord(ctx context.Context, parent, child *record.Record, timeout time.Duration, options *trackerpb.SubmitRequest) (*Receipt, error) {
 	patch := child.EncodePatch(parent)
 	return raceTrackers(ctx, c.addresses, timeout, func(ctx context.Context, address string) (*Receipt, error) {
-		request := &trackerpb.SubmitRequest{Envelope: patch, TrackerAddress: address, SkipsQuorum: skipsQuorum}
+		request := &trackerpb.SubmitRequest{Envelope: patch, TrackerAddress: address, IsProvisional: options.GetIsProvisional(), Backup: options.GetBackup()}
 		var response trackerpb.SubmitResponse
 		err := c.call(ctx, address, trackerpb.PathSubmit, request, &response)
 		if parent != nil && transport.HasStatus(err, http.StatusBadRequest) { // The tracker may lack parent.

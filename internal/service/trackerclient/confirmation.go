@@ -1,53 +1,18 @@
 package trackerclient
 
 import (
+	"slices"
 	"sync"
-	"time"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
 
-// confirmationTimeout is the time after which trackers that claim to have a leader count as silent, unless one has answered.
-const confirmationTimeout = acknowledgementTimeout
-
-// confirmationTable numbers the requests for a confirmation of the ledger. An answer covers every earlier request. It is safe for concurrent use.
+// confirmationTable numbers the requests for a confirmation of the ledger. An answer covers every earlier request.
 type confirmationTable struct {
 	mutex                           sync.Mutex
 	requestedNumber, answeredNumber uint64
-	// While a request is unanswered, timer calls onTimeout at deadline.
-	deadline time.Time
-	timer    *time.Timer
-	// onTimeout must not block.
-	onTimeout func()
-}
-
-func (t *confirmationTable) addRequest() (number uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.requestedNumber++; t.timer == nil {
-		t.startTimer()
-	}
-	return t.requestedNumber
-}
-
-// startTimer requires t.mutex.
-func (t *confirmationTable) startTimer() {
-	t.deadline = time.Now().Add(confirmationTimeout)
-	t.timer = time.AfterFunc(confirmationTimeout, t.onTimeout)
-}
-
-// addAnswer reports whether number covers a request that was unanswered.
-func (t *confirmationTable) addAnswer(number uint64) (isNew bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if number <= t.answeredNumber || number > t.requestedNumber {
-		return false
-	}
-	t.timer.Stop()
-	if t.answeredNumber, t.timer = number, nil; number < t.requestedNumber {
-		t.startTimer()
-	}
-	return true
+	answered                        chan struct{} // closed by the next answer; nil while nobody waits
 }
 
 // getUnansweredNumber returns the number of the last request, or 0 if that is answered.
@@ -63,33 +28,74 @@ func (t *confirmationTable) getUnansweredNumber() uint64 {
 // RequestConfirmation asks each tracker that has a leader for every record that is committed by now. It does not block.
 func (s *Session) RequestConfirmation() (number uint64) {
 	defer s.NotifyStatusChanged()
-	return s.confirmations.addRequest()
+	s.confirmations.mutex.Lock()
+	defer s.confirmations.mutex.Unlock()
+	s.confirmations.requestedNumber++
+	return s.confirmations.requestedNumber
 }
 
-// IsConfirmed reports whether the ledger has every record that was committed before the RequestConfirmation that returned number.
+// AddConfirmation records that the ledger has every record that was committed before the RequestConfirmation that returned number.
+func (s *Session) AddConfirmation(number uint64) {
+	table := &s.confirmations
+	table.mutex.Lock()
+	isNew := number > table.answeredNumber && number <= table.requestedNumber
+	if isNew {
+		if table.answeredNumber = number; table.answered != nil {
+			close(table.answered)
+			table.answered = nil
+		}
+	}
+	if table.mutex.Unlock(); isNew {
+		s.notifyAssignments()
+	}
+}
+
+// IsConfirmed reports whether AddConfirmation has had number, or a higher one.
 func (s *Session) IsConfirmed(number uint64) bool {
 	s.confirmations.mutex.Lock()
 	defer s.confirmations.mutex.Unlock()
 	return number <= s.confirmations.answeredNumber
 }
 
-// IsConfirmationOverdue reports whether a request has had no answer for confirmationTimeout.
-// A stream stays open if the tracker's process is suspended, or a proxy stops forwarding.
-func (s *Session) IsConfirmationOverdue() bool {
+// WatchConfirmations returns a channel that is closed when the next request is answered.
+func (s *Session) WatchConfirmations() <-chan struct{} {
 	s.confirmations.mutex.Lock()
 	defer s.confirmations.mutex.Unlock()
-	return s.confirmations.timer != nil && !time.Now().Before(s.confirmations.deadline)
+	if s.confirmations.answered == nil {
+		s.confirmations.answered = make(chan struct{})
+	}
+	return s.confirmations.answered
 }
 
-// hasController reports whether the tracker has a leader, and belongs to the group of the node's newest record.
-func (s *stream) hasController() bool {
-	assignments := s.assignments.Load()
-	return assignments.GetVersion() != 0 && assignments.GetGroupId() == s.session.config.Ledger.GetNewest().GetState().Trackers.ID
+// HasLeader reports whether a connected tracker can answer RequestConfirmation.
+func (s *Session) HasLeader() bool { return slices.ContainsFunc(s.listStreams(), (*stream).hasLeader) }
+
+// hasLeader reports whether the tracker has a leader, and belongs to the group of the node's newest record.
+func (s *stream) hasLeader() bool {
+	groupID := s.workingGroupID.Load()
+	return groupID != 0 && groupID == s.session.config.Ledger.GetNewest().GetState().Trackers.ID
+}
+
+// ListVoterAddresses returns the origins and servers that were members of the group at the last contact with it. The caller must not modify them.
+func (s *Session) ListVoterAddresses() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.voterAddresses
+}
+
+// SetVoterAddresses replaces the result of ListVoterAddresses, for later processes too.
+func (s *Session) SetVoterAddresses(addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if addresses = addresses[:min(len(addresses), record.MaxTrackerCount)]; !slices.Equal(addresses, s.voterAddresses) {
+		s.voterAddresses = addresses
+		s.saveRequests.Notify()
+	}
 }
 
 // getConfirmationNumber returns that field of the next trackerpb.NodeMessage.
 func (c *connection) getConfirmationNumber() uint64 {
-	if number := c.session.confirmations.getUnansweredNumber(); number > c.answeredNumber && c.settings.GetAnswersConfirmations() && c.hasController() {
+	if number := c.session.confirmations.getUnansweredNumber(); number > c.answeredNumber && c.hasLeader() {
 		return number
 	}
 	return 0
@@ -97,15 +103,11 @@ func (c *connection) getConfirmationNumber() uint64 {
 
 // advanceConfirmation applies the tracker's last answer once the ledger has the record that came with it, and sends a new request.
 func (c *connection) advanceConfirmation() error {
-	number := c.session.confirmations.getUnansweredNumber()
-	if number == 0 || c.settings == nil || !c.hasController() {
+	if c.session.confirmations.getUnansweredNumber() == 0 || !c.hasLeader() {
 		return nil
 	}
-	if !c.settings.GetAnswersConfirmations() { // An earlier version offers no evidence but its open stream.
-		c.answeredNumber = number
-	}
-	if c.refusal == nil && c.session.config.Ledger.GetNewest().Includes(c.received) && c.session.confirmations.addAnswer(c.answeredNumber) {
-		c.session.notifyAssignments()
+	if c.refusal == nil && c.session.config.Ledger.GetNewest().Includes(c.received) {
+		c.session.AddConfirmation(c.answeredNumber)
 	}
 	if c.getConfirmationNumber() > c.requestedNumber {
 		return c.sendReport(&trackerpb.NodeMessage{}, false)

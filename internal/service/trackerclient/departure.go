@@ -25,10 +25,3 @@ func (s *stream) announceDeparture(conn *transport.Conn, workers *errgroup.Group
 	_ = workers.Wait()               // conn admits one reader
 	_, _ = io.Copy(io.Discard, conn) // any error ends the wait too
 }
-
-// IsEphemeral reports whether the peer called name has registered with --ephemeral.
-func (s *Session) IsEphemeral(name string) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.table.FindEntry(name).IsEphemeral()
-}

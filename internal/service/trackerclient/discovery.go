@@ -109,6 +109,9 @@ func (c *Client) requestDiscovery(ctx context.Context, address string) (tracker 
 	}
 	for _, member := range response.GetHead().GetGroup().GetMembers() {
 		role := consensus.Role(member.GetRole())
+		if member.GetNodeName() != "" {
+			continue
+		}
 		if role != consensus.RoleUnreachable {
 			tracker.ReachedMembers = append(tracker.ReachedMembers, member.GetAddress())
 		}

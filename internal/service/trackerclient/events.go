@@ -51,7 +51,7 @@ func (r *EventReader) ReadEvents(ctx context.Context) ([]*events.Event, error) {
 		hasMore = false
 		for _, received := range responses {
 			r.cursors[received.address], hasMore = received.page.Next, hasMore || received.page.HasMore
-			r.fetched = append(r.fetched, received.page.ListEvents()...)
+			r.fetched = append(r.fetched, received.page.Events...)
 		}
 	}
 	merged := r.returned.MergeEvents(r.fetched)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,13 +13,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
 
-	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/tracker"
 	"rackswarm/internal/service/transport"
 	"rackswarm/test/e2e"
@@ -30,6 +30,7 @@ var discardLogger = slog.New(slog.DiscardHandler)
 
 // fixture runs real trackers and sessions in this process, on loopback.
 type fixture struct {
+	ledgers sync.Map // of the trackers, by address
 	*credentialstest.Fleet
 
 	t *testing.T
@@ -55,10 +56,22 @@ func (f *fixture) startService(service func(context.Context) error) (stop func()
 
 // startTracker starts a tracker with an empty disk.
 func (f *fixture) startTracker(address string, links ...topology.SiteLink) (stop func()) {
-	config := tracker.ServiceConfig{
-		ListenAddress: address, DataDirectory: f.t.TempDir(), Credentials: f.Node, SiteLinks: links, Logger: discardLogger,
-	}
-	return f.startService(func(ctx context.Context) error { return tracker.RunService(ctx, config) })
+	directory := f.t.TempDir()
+	ledger, err := record.OpenLedger(filepath.Join(directory, "records"), f.Node)
+	require.NoError(f.t, err)
+	started, err := tracker.New(tracker.Config{StateDirectory: directory, Credentials: f.Node, Ledger: ledger, SiteLinks: links, Logger: discardLogger})
+	require.NoError(f.t, err)
+	listener, err := transport.Listen(f.t.Context(), address, transport.Options{})
+	require.NoError(f.t, err)
+	server := transport.NewServer(f.Node, discardLogger)
+	started.Register(server)
+	f.ledgers.Store(address, ledger)
+	return f.startService(func(ctx context.Context) error {
+		var workers errgroup.Group
+		workers.Go(func() error { return started.Run(ctx) })
+		workers.Go(func() error { return server.Serve(ctx, listener) })
+		return workers.Wait()
+	})
 }
 
 type testNode struct {
@@ -115,20 +128,15 @@ func (f *fixture) signRecord(sequence uint64, name string) *record.Record {
 	return signed
 }
 
-// relayRecord gives the first tracker of client that answers a record as one that is committed already.
+// relayRecord gives the first tracker of client that has been started a record as one that is committed already.
 func (f *fixture) relayRecord(client *Client, relayed *record.Record) error {
-	dialer := transport.NewDialer(f.Node, transport.Options{})
-	defer dialer.Close()
-	client = NewClient(client.addresses, dialer)
-	_, err := raceTrackers(f.t.Context(), client.addresses, e2e.DefaultTimeout, func(ctx context.Context, address string) (bool, error) {
-		var status consensuspb.Status
-		err := client.call(ctx, address, trackerpb.PathPoll, &consensuspb.PollRequest{Envelope: relayed.Envelope}, &status)
-		if err == nil && record.DecodePosition(status.GetPosition()).Compare(relayed.State.Position) < 0 {
-			err = errNoAnswer // not stored yet
+	for _, address := range client.addresses {
+		if ledger, isStarted := f.ledgers.Load(address); isStarted {
+			_, err := ledger.(*record.Ledger).Accept(relayed.Envelope)
+			return err
 		}
-		return true, err
-	})
-	return err
+	}
+	return errNoAnswer
 }
 
 func (f *fixture) waitForStatus(client *Client, condition func(*fleetstatus.Fleet) bool) {

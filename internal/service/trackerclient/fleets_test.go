@@ -112,23 +112,3 @@ func TestReadNamesASilentTrackerThatMayBeAnAbsentMember(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "while a member is down, a read succeeds although a silent address may be a tracker of another fleet", err == nil)
 }
-
-func TestOnlyMembersThatNeitherAnswerNorRefuseAreSilent(t *testing.T) {
-	t.Parallel()
-	f, running, refusing := newFixture(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)
-	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { silent.Close() })
-	f.startTracker(running)
-	startMemberOf := func(name string, addresses ...string) *Session {
-		first, err := record.Sign(f.Operator, record.State{Position: record.Position{Sequence: 1}, Trackers: record.TrackerGroup{ID: 1, Addresses: record.MergeNames(addresses)}})
-		require.NoError(t, err)
-		node := f.startNode(name, t.TempDir(), addresses...)
-		_, err = node.config.Ledger.Accept(first.Envelope)
-		require.NoError(t, err)
-		return node.Session
-	}
-	require.True(t, startMemberOf("isolated", silent.Addr().String()).HasSilentMajority())
-	session := startMemberOf("connected", running, refusing, silent.Addr().String())
-	e2e.WaitUntil(t, "only one member is silent", func() bool { return !session.HasSilentMajority() })
-}

@@ -45,16 +45,6 @@ func (q *recordQueue) addRecord(received *record.Record) error {
 	return nil
 }
 
-// getLast returns the newest record in the queue, or nil.
-func (q *recordQueue) getLast() *record.Record {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.records) == 0 {
-		return nil
-	}
-	return q.records[len(q.records)-1]
-}
-
 // takeNext removes stored from the queue, and returns the oldest record in it, or nil.
 func (q *recordQueue) takeNext(stored *record.Record) *record.Record {
 	q.mutex.Lock()
@@ -70,9 +60,6 @@ func (s *Session) storeRecords(ctx context.Context) {
 	isFailing := false
 	for s.records.changes.Wait(ctx) {
 		for next := s.records.takeNext(nil); next != nil && ctx.Err() == nil; next = s.records.takeNext(next) {
-			if next.State.Action == record.ActionRemoveNode && s.config.ExternalTable == nil {
-				s.savePeers() // A copy of the record confirms the tombstones that have preceded it.
-			}
 			_, err := s.config.Ledger.Accept(next.Envelope)
 			if err != nil && !isFailing {
 				s.config.Logger.Warn("record from tracker not accepted", "error", err)

@@ -51,8 +51,8 @@ type Config struct {
 	SelectAddress  func(localAddress net.Addr) string
 	Ledger         *record.Ledger
 	StateDirectory string // must exist; holds the peer list
-	// HasLostDisk and HasStaleDisk, if not nil, return those fields of trackerpb.Hello.
-	HasLostDisk, HasStaleDisk func() bool
+	// HasLog, if not nil, returns that field of trackerpb.Inventory.
+	HasLog func() bool
 	// ExpireAfter is 0 unless the node is ephemeral.
 	ExpireAfter time.Duration
 	// Shutdown, if it is closed when the context of Run ends, makes the session announce the node's departure.
@@ -62,7 +62,7 @@ type Config struct {
 	// OnFleet receives the persisted membership when Run starts, then every
 	// change. The fleet always contains Self. Calls are serialized.
 	OnFleet func(*topology.Fleet)
-	// OnAssignments, if not nil, is called after the result of GetAssignment, IsConfirmed or IsConfirmationOverdue may have changed. It must not block.
+	// OnAssignments, if not nil, is called after the result of GetAssignment or IsConfirmed may have changed. It must not block.
 	OnAssignments func()
 	// OnDialRequest, if not nil, receives the address and the token of a peer that has called RequestDial. It must not block.
 	OnDialRequest func(address, token string)
@@ -83,9 +83,6 @@ type Session struct {
 	markCaughtUp        func()
 	recordConfirmed     chan struct{}
 	markRecordConfirmed func()
-	groupConfirmed      chan struct{}
-	markGroupConfirmed  func()
-	suspension          suspensionDetector
 	rereadCopy          RereadFunc // may be nil
 
 	dialRequests chan *trackerpb.DialRequest // to whichever stream is free
@@ -99,9 +96,7 @@ type Session struct {
 	topology *trackerpb.Topology
 	// awaitsFirstRecord is set until dropUncertainPeers has seen a record, and isTableReset if that has emptied table.
 	awaitsFirstRecord, isTableReset bool
-	emptyNodeCount                  int // see CountEmptyNodes
-	// eventCheckpoint is that field of trackerpb.Hello.
-	eventCheckpoint int64
+	voterAddresses                  []string // immutable
 }
 
 // NewSession validates config.Self and loads the persisted peer list.
@@ -116,15 +111,12 @@ func NewSession(config Config) (*Session, error) {
 		dialRequests:    make(chan *trackerpb.DialRequest, trackerpb.MaxDialRequestCount),
 		caughtUp:        make(chan struct{}),
 		recordConfirmed: make(chan struct{}),
-		groupConfirmed:  make(chan struct{}),
 		self:            config.Self,
 		records:         recordQueue{ledger: config.Ledger, changes: wakeup.NewSignal()},
 	}
-	session.confirmations.onTimeout = session.notifyAssignments
 	session.awaitsFirstRecord = config.Ledger.GetNewest() == nil
 	session.markCaughtUp = sync.OnceFunc(func() { close(session.caughtUp) })
 	session.markRecordConfirmed = sync.OnceFunc(func() { close(session.recordConfirmed) })
-	session.markGroupConfirmed = sync.OnceFunc(func() { close(session.groupConfirmed) })
 	var file trackerpb.PeerFile
 	err := trackerpb.ReadFile(session.getPeerFilePath(), &file)
 	if err != nil && !errors.Is(err, trackerpb.ErrCorruptFile) {
@@ -138,9 +130,7 @@ func NewSession(config Config) (*Session, error) {
 	if err := errors.Join(err, session.table.Merge(file.GetMembership())); err != nil {
 		config.Logger.Warn("peer list is damaged; it will be restored from a tracker", "error", err)
 	}
-	if session.topology = file.GetTopology(); !session.awaitsFirstRecord {
-		session.eventCheckpoint = file.GetEventCheckpoint()
-	}
+	session.topology, session.voterAddresses = file.GetTopology(), file.GetVoterAddresses()
 	return session, nil
 }
 
@@ -153,7 +143,6 @@ func (s *Session) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.runStreams(ctx) })
 	workers.Go(func() { s.storeRecords(ctx) })
-	workers.Go(func() { s.suspension.run(ctx) })
 	limiter := rate.NewLimiter(rate.Every(minSaveInterval), saveBurstCount)
 	for ctx.Err() == nil && s.saveRequests.Wait(ctx) {
 		_ = limiter.Wait(ctx) // on cancellation, save without delay
@@ -180,25 +169,9 @@ func (s *Session) WatchCaughtUp() <-chan struct{} { return s.caughtUp }
 // WatchRecordConfirmed is WatchCaughtUp for a tracker that has a record. If both apply at once, it is closed first.
 func (s *Session) WatchRecordConfirmed() <-chan struct{} { return s.recordConfirmed }
 
-// WatchGroupConfirmed is WatchRecordConfirmed for a tracker that can commit records. It is closed last.
-func (s *Session) WatchGroupConfirmed() <-chan struct{} { return s.groupConfirmed }
-
 // IsConnected reports whether a tracker has answered on a stream that is still open.
 func (s *Session) IsConnected() bool {
 	return slices.ContainsFunc(s.listStreams(), func(trackerStream *stream) bool { return trackerStream.isConnected.Load() })
-}
-
-// HasSilentMajority reports whether most members of the group neither answer nor refuse connections, and so may commit records behind a partition.
-func (s *Session) HasSilentMajority() bool {
-	group := s.config.Ledger.GetNewest().GetState().Trackers
-	silentCount, isOverdue := len(group.Addresses), s.IsConfirmationOverdue()
-	for _, trackerStream := range s.listStreams() {
-		isAnswering := trackerStream.isConnected.Load() && (!isOverdue || !trackerStream.hasController())
-		if group.HasMember(trackerStream.address) && (isAnswering || trackerStream.hasExited.Load()) {
-			silentCount--
-		}
-	}
-	return 2*silentCount > len(group.Addresses)
 }
 
 // SetAddress replaces Self.Address, and makes every stream register again. It also does what NotifyStatusChanged does.
@@ -259,9 +232,6 @@ func (s *Session) mergeFleet(message *trackerpb.TrackerMessage, address string, 
 	}
 	version := s.table.GetVersion()
 	err = s.table.Merge(entries)
-	if isLedgerEmpty && entries != nil && own == nil {
-		s.emptyNodeCount = len(s.table.ListMembers())
-	}
 	isChanged := s.table.GetVersion() != version
 	if links := message.GetSettings().GetTopology(); links != nil && !proto.Equal(links, s.topology) {
 		s.topology, isChanged = links, true
@@ -282,7 +252,7 @@ func (s *Session) dropUncertainPeers(first *record.Record) {
 	s.awaitsFirstRecord = false
 	isOutsider := func(address string) bool { return !slices.Contains(first.State.Trackers.Addresses, address) }
 	if first.HasGroup() && len(s.config.Addresses) > 1 && slices.ContainsFunc(s.config.Addresses, isOutsider) && s.table.GetDigest() != 0 {
-		s.table, s.isTableReset, s.emptyNodeCount = membership.Table{}, true, 0
+		s.table, s.isTableReset = membership.Table{}, true
 		s.publishFleet()
 		s.saveRequests.Notify()
 	}
@@ -294,24 +264,6 @@ func (s *Session) hasResetTable() bool {
 	return s.isTableReset
 }
 
-// CountEmptyNodes returns the number of nodes that a tracker has listed while neither it nor they had a record.
-func (s *Session) CountEmptyNodes() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.emptyNodeCount
-}
-
-// raiseEventCheckpoint stores checkpoint if it is above s.eventCheckpoint, and returns the higher one.
-func (s *Session) raiseEventCheckpoint(checkpoint int64) int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if checkpoint > s.eventCheckpoint {
-		s.eventCheckpoint = checkpoint
-		s.saveRequests.Notify()
-	}
-	return s.eventCheckpoint
-}
-
 // publishFleet requires s.mutex.
 func (s *Session) publishFleet() {
 	peers := slices.DeleteFunc(s.table.ListMembers(), func(member topology.Member) bool { return member.Name == s.self.Name })
@@ -321,9 +273,7 @@ func (s *Session) publishFleet() {
 // getInventory returns the identity of the replicated state and, on request, the matching table.
 func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *trackerpb.Membership) {
 	inventory := &trackerpb.Inventory{RecordPosition: record.EncodePosition(s.config.Ledger.GetStoredPosition())}
-	if s.config.Ledger.GetStoreError() != nil {
-		inventory.UnstoredPosition = record.EncodePosition(record.SelectNewer(s.config.Ledger.GetNewest(), s.records.getLast()).GetState().Position)
-	}
+	inventory.HasLog = s.config.HasLog != nil && s.config.HasLog()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropUncertainPeers(s.config.Ledger.GetNewest())
@@ -343,7 +293,7 @@ func (s *Session) savePeers() {
 	defer s.saveMutex.Unlock()
 	s.mutex.Lock()
 	file := &trackerpb.PeerFile{FormatVersion: trackerpb.FileFormatVersion, Membership: s.table.ListChanges(0), Topology: s.topology, TrackerAddresses: s.config.Addresses}
-	file.EventCheckpoint = s.eventCheckpoint
+	file.VoterAddresses = s.voterAddresses
 	s.mutex.Unlock()
 	err := trackerpb.WriteFile(s.getPeerFilePath(), file)
 	if err != nil && !s.isSaveFailing {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,8 +35,6 @@ const (
 	redundantRetryDelay = time.Minute
 	// lookupInterval separates the lookups of a connected tracker's host name.
 	lookupInterval = 15 * time.Second
-	// maxReplacedProcessCount limits trackerpb.Hello.ReplacedProcessIds.
-	maxReplacedProcessCount = 8
 	// dialTimeout is short so that SYN backoff does not outlast a partition.
 	dialTimeout = 3 * time.Second
 	// acknowledgementTimeout ends a connection whose reports TCP cannot deliver.
@@ -73,12 +70,9 @@ type stream struct {
 	// flushRequests carries channels to close once a report has been written.
 	flushRequests chan chan struct{}
 	isConnected   atomic.Bool
-	hasExited     atomic.Bool   // the host has refused the last dial
-	encoder       reportEncoder // owned by the writer
-	// assignments are the last ones of the open connection, or nil.
-	assignments atomic.Pointer[trackerpb.Assignments]
-	// processIDs are those of the last trackers at address, oldest first. The writer owns them.
-	processIDs []uint64
+	// workingGroupID is that field of the last trackerpb.Settings of the open connection, or 0.
+	workingGroupID atomic.Uint64
+	encoder        reportEncoder // owned by the writer
 }
 
 func newStream(session *Session, address string, stop context.CancelFunc) *stream {
@@ -121,10 +115,11 @@ func (s *stream) connect(ctx context.Context) error {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := s.session.config.Dialer.DialStream(dialContext, s.address, trackerpb.StreamProtocol)
-	if s.hasExited.Store(errors.Is(err, syscall.ECONNREFUSED)); err != nil {
+	if err != nil {
 		return err
 	}
 	defer s.setAssignments(nil)
+	defer s.workingGroupID.Store(0)
 	group, ctx := errgroup.WithContext(ctx)
 	current := &connection{stream: s, conn: conn}
 	messages := make(chan *trackerpb.TrackerMessage)
@@ -193,12 +188,10 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		member := trackerpb.NewMember(self)
 		member.ExpireAfterMilliseconds = uint64(c.session.config.ExpireAfter.Milliseconds())
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
-			Member: member, InstanceId: c.session.instanceID, HasLostDisk: c.session.config.HasLostDisk != nil && c.session.config.HasLostDisk(),
-			HasStaleDisk:   c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(),
-			IsContinuous:   wakeup.IsClosed(c.session.groupConfirmed) && !c.session.WasSuspended() && ledger.GetStoreError() == nil,
+			Member: member, InstanceId: c.session.instanceID,
 			AnswersRereads: c.session.rereadCopy != nil,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
-			AcceptsCompressedMembership: true, ReplacedProcessIds: c.processIDs[:max(0, len(c.processIDs)-1)], EventCheckpoint: c.session.raiseEventCheckpoint(0),
+			AcceptsCompressedMembership: true,
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
@@ -220,9 +213,6 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		case request := <-c.session.dialRequests:
 			err = c.sendReport(&trackerpb.NodeMessage{DialRequests: c.session.takeDialRequests(request)}, false)
 		case <-c.reportTimer.C:
-			if c.session.WasSuspended() {
-				c.checkCaughtUp()
-			}
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
 		case written := <-c.flushRequests:
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
@@ -319,18 +309,13 @@ func (c *connection) checkCaughtUp() {
 		if !c.settings.GetIsLedgerEmpty() {
 			c.session.markRecordConfirmed()
 		}
-		if c.session.markCaughtUp(); c.settings.GetIsGroupWorking() && !c.settings.GetIsLedgerEmpty() {
-			c.session.markGroupConfirmed()
-			c.session.suspension.markConfirmed()
-			c.session.raiseEventCheckpoint(c.settings.GetEventCheckpoint())
-		}
+		c.session.markCaughtUp()
 	}
 }
 
 func (c *connection) applySettings(settings *trackerpb.Settings) {
-	if id := settings.GetProcessId(); id != c.settings.GetProcessId() {
-		others := slices.DeleteFunc(c.processIDs, func(other uint64) bool { return other == id })
-		c.processIDs = append(others[max(0, len(others)-maxReplacedProcessCount):], id) //nolint:gocritic // others is c.processIDs
+	if c.workingGroupID.Store(settings.GetWorkingGroupId()); settings.GetWorkingGroupId() != 0 && c.refusal == nil {
+		c.session.SetVoterAddresses(settings.GetVoterAddresses())
 	}
 	if owner := settings.GetNameOwnerAddress(); owner != "" && owner != c.settings.GetNameOwnerAddress() {
 		c.logger.Error("node name is in use by another live node; set a unique --node-name",

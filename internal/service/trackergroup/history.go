@@ -3,6 +3,7 @@ package trackergroup
 import (
 	"context"
 	"slices"
+	"time"
 
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -11,11 +12,13 @@ import (
 
 // copyHistory fills the gaps in the ledger from one member.
 func (g *Group) copyHistory(ctx context.Context, member *link) {
-	backfill.FillGaps(ctx, g.config.Ledger, g.dialer, member.address, idlePollInterval)
+	if g.config.NodeName == "" { // A node asks the trackers.
+		backfill.FillGaps(ctx, g.config.Ledger, g.dialer, member.address, 400*time.Millisecond)
+	}
 }
 
 // listHistory returns the requested records, newest first, until their envelopes exceed record.MaxEnvelopeSize. The
-// caller has the record at the upper bound, so they are patches against it, unless an earlier version could read that.
+// caller has the record at the upper bound, so they are patches against it, unless that predates patches.
 func (g *Group) listHistory(_ context.Context, request *trackerpb.HistoryRequest) (*trackerpb.Records, error) {
 	after, before := record.DecodePosition(request.GetAfter()), record.DecodePosition(request.GetBefore())
 	base := g.config.Ledger.FindRecord(before)

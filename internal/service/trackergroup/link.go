@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -17,25 +16,26 @@ import (
 
 const (
 	// messageProtocol is the ALPN name of the one-way stream of Raft messages.
-	messageProtocol = "rackswarm-group/2"
+	messageProtocol = "rackswarm-group/3"
 
-	// A poll has up to two envelopes, and a message an envelope and the whole state of the rollout controller.
-	maxPollSize    = 2*record.MaxEnvelopeSize + 16<<10
-	maxMessageSize = 64 << 20
+	// A status has up to one envelope, and a message a whole snapshot.
+	maxPollSize    = record.MaxEnvelopeSize + 64<<10
+	maxMessageSize = 128 << 20
 	// maxQueuedCount bounds the messages that wait for one member. Raft repeats any that are dropped.
-	maxQueuedCount = 256
+	maxQueuedCount = 1024
 
-	// Members are polled at the first interval while this tracker can commit. Otherwise
-	// the interval starts at the second, and grows with the age of the View.
-	idlePollInterval   = 400 * time.Millisecond
-	busyPollInterval   = 50 * time.Millisecond
-	pollBackoffDivisor = 20
+	// The interval between two polls grows from the first value to the second, with the time since the status or the View has changed.
+	minPollInterval    = 20 * time.Millisecond
+	maxPollInterval    = 700 * time.Millisecond
+	pollBackoffDivisor = 8
 	// ownPollInterval applies to an address that leads to this process.
 	ownPollInterval = 5 * time.Second
 	// lookupInterval separates the lookups of a member's host name.
 	lookupInterval = 2 * time.Second
-	// callTimeout bounds a poll, a dial and an unacknowledged write.
-	callTimeout = 2 * time.Second
+	// callTimeout bounds a poll, a dial and an unacknowledged write. It covers the three round trips of a first call.
+	callTimeout = 4 * time.Second
+	// recordCallTimeout replaces it for a call whose answer may have a whole record.
+	recordCallTimeout = 30 * time.Second
 )
 
 // link is the connection to the address of one member.
@@ -46,8 +46,8 @@ type link struct {
 	stop         context.CancelFunc
 }
 
-// updateLinks makes the links match the members.
-func (g *Group) updateLinks(ctx context.Context, workers *sync.WaitGroup) {
+// updateLinks makes the links match the addresses that the replica polls, and reports whether it needs ticks.
+func (g *Group) updateLinks(ctx context.Context, workers *sync.WaitGroup) (needsTicks bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	addresses := g.replica.ListAddresses()
@@ -66,6 +66,7 @@ func (g *Group) updateLinks(ctx context.Context, workers *sync.WaitGroup) {
 			workers.Go(func() { g.runLink(linkContext, added) })
 		}
 	}
+	return len(addresses) > 0 || g.config.NodeName == "" || g.replica.HasLog() || g.replica.CheckDisk() != nil
 }
 
 // runLink replaces the connections of member each time that its host name moves.
@@ -84,46 +85,65 @@ func (g *Group) runLink(ctx context.Context, member *link) {
 }
 
 func (g *Group) pollMember(ctx context.Context, member *link) {
-	for ctx.Err() == nil {
-		g.mutex.Lock()
-		request, status := g.replica.NewPollRequest(member.address), &consensuspb.Status{}
-		g.mutex.Unlock()
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := g.dialer.Call(callContext, member.address, trackerpb.PathPoll, request, status, maxPollSize)
-		cancel()
-		g.applyInput(func(now time.Time) {
-			if err == nil {
-				g.replica.HandleStatus(now, member.address, status)
-			} else {
-				g.replica.HandlePollFailure(now, member.address)
-			}
-		})
+	var previous pollSummary
+	for changedAt := time.Now(); ctx.Err() == nil; {
+		summary, interval := g.pollOnce(ctx, member.address), ownPollInterval
+		if summary != previous {
+			previous, changedAt = summary, time.Now()
+		}
+		if !summary.isSelf {
+			interval = min(min(time.Since(changedAt), time.Since(g.GetView().createdAt))/pollBackoffDivisor, maxPollInterval)
+		}
+		wakeup.Sleep(ctx, minPollInterval)
 		select {
-		case <-time.After(g.selectPollInterval(member.address, err)):
+		case <-time.After(interval):
 		case <-member.pollRequests:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (g *Group) selectPollInterval(address string, pollError error) time.Duration {
-	view := g.GetView()
-	switch {
-	case slices.ContainsFunc(view.Members, func(member consensus.Member) bool { return member.IsSelf && member.Address == address }):
-		return ownPollInterval
-	case view.WriteError == nil || pollError != nil:
-		return idlePollInterval
-	default:
-		return min(max(time.Since(view.createdAt)/pollBackoffDivisor, busyPollInterval), idlePollInterval)
+// pollSummary is the part of a status after whose change further ones are likely.
+type pollSummary struct {
+	voterID, clusterID, offeredGroupID       uint64
+	isSelf, isAvailable, isVoting, isSettled bool
+}
+
+func (g *Group) pollOnce(ctx context.Context, address string) (summary pollSummary) {
+	nodeAddress, polledAt := g.config.GetNodeAddress(), time.Now()
+	g.mutex.Lock()
+	request, status, timeout := g.replica.NewPollRequest(time.Now(), address, nodeAddress), &consensuspb.Status{}, callTimeout
+	if request.GetHeadPosition() != nil && g.replica.IsAnswering(address) {
+		timeout = recordCallTimeout
 	}
+	g.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if g.dialer.Call(ctx, address, trackerpb.PathPoll, request, status, maxPollSize) != nil {
+		status = nil
+	}
+	g.applyInput(func(now time.Time) {
+		g.replica.HandleStatus(now, address, polledAt, status)
+		summary = pollSummary{
+			status.GetIdentity().GetVoterId(), status.GetIdentity().GetClusterId(), status.GetOfferedGroupId(),
+			g.replica.IsOwnAddress(address), status.GetIsAvailable(), status.GetIsVoting(), status.GetIsSettled(),
+		}
+	})
+	return summary
 }
 
 func (g *Group) answerPoll(ctx context.Context, request *consensuspb.PollRequest) (status *consensuspb.Status, _ error) {
 	if err := transport.CheckPeerIsNode(ctx); err != nil {
 		return nil, err
 	}
-	g.applyInput(func(now time.Time) { status = g.replica.HandlePoll(now, request) })
-	status.NodeCount = uint32(g.config.CountNodes())
+	g.applyInput(func(now time.Time) {
+		status, g.isDormant = g.replica.HandlePoll(now, request), false
+		if caller := g.links[request.GetCallerAddress()]; caller == nil {
+			g.viewChanges.Notify()
+		} else if !g.replica.IsMemberToken(request.GetToken()) || !g.replica.IsAnswering(caller.address) {
+			caller.pollRequests.Notify()
+		}
+	})
 	return status, nil
 }
 
@@ -143,7 +163,7 @@ func (g *Group) sendMessages(ctx context.Context, member *link) {
 		select {
 		case first := <-member.messages:
 			g.config.Logger.Debug("stream to a member ended", "address", member.address, "error", g.writeStream(ctx, member, first))
-			for len(member.messages) > 0 {
+			for member.pollRequests.Notify(); len(member.messages) > 0; {
 				<-member.messages
 			}
 		case <-ctx.Done():

@@ -1,20 +1,23 @@
 package trackergroup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 // resendInterval separates the repetitions of a proposal or a read, which Raft drops while it has no leader.
-const resendInterval = 500 * time.Millisecond
+const resendInterval = 250 * time.Millisecond
 
-// repeatUntil applies input every resendInterval until isDone, which runs with the mutex held, reports true.
+// repeatUntil applies input every resendInterval, and after each change of the View, until isDone reports true. Both run with the mutex held.
 func (g *Group) repeatUntil(ctx context.Context, input func(now time.Time), isDone func() bool) error {
 	var resendAt time.Time
-	var wasWritable bool
+	var lastView *View
 	for {
 		g.mutex.Lock()
 		hasEnded, stepped := isDone(), g.stepped
@@ -22,8 +25,8 @@ func (g *Group) repeatUntil(ctx context.Context, input func(now time.Time), isDo
 		if hasEnded {
 			return nil
 		}
-		if isWritable := g.GetView().RecordError == nil; time.Now().After(resendAt) || isWritable != wasWritable {
-			resendAt, wasWritable = time.Now().Add(resendInterval), isWritable
+		if view := g.GetView(); time.Now().After(resendAt) || view != lastView {
+			resendAt, lastView = time.Now().Add(resendInterval), view
 			g.applyInput(input)
 		}
 		select {
@@ -40,36 +43,93 @@ func (g *Group) WaitUntilWritable(ctx context.Context, ownAddress string) error 
 	var err error
 	_ = g.repeatUntil(ctx, func(now time.Time) { g.replica.AddOwnAddress(now, ownAddress) }, func() bool {
 		err = g.replica.CheckAcceptsRecords()
-		return err == nil || len(g.replica.ListAddresses()) == 0
+		return err == nil && g.isLedgerCurrent() || errors.Is(err, consensus.ErrNoGroup)
 	})
 	return err
 }
 
+// isLedgerCurrent requires the mutex.
+func (g *Group) isLedgerCurrent() bool {
+	return g.config.Ledger.GetNewest().Includes(g.replica.GetNewest())
+}
+
 // Commit proposes proposed, a child of parent, until the ledger shows its outcome, or can no longer show it, or ctx ends.
-func (g *Group) Commit(ctx context.Context, parent, proposed *record.Record, ownAddress string) consensus.Outcome {
-	ledger := g.config.Ledger
-	// The operator has read parent from a tracker, which may be ahead of this one. That of a recovery may be pending.
+// source is nil unless proposed forms or recovers the group.
+func (g *Group) Commit(ctx context.Context, parent, proposed *record.Record, source *consensus.Source, ownAddress string) consensus.Outcome {
+	ledger, isRecovery := g.config.Ledger, proposed.State.Action == record.ActionRecoverGroup
 	// An empty ledger receives a group's records only from its members, since the operator may list two fleets.
-	if proposed.State.Action != record.ActionRecoverGroup && (ledger.GetNewest() != nil || !parent.HasGroup()) {
+	if !isRecovery && (ledger.GetNewest() != nil || !parent.HasGroup()) {
 		g.fetchParent(ctx, parent, proposed)
 	}
 	_ = g.repeatUntil(ctx, func(now time.Time) {
-		g.replica.Propose(now, proposed)
+		if source != nil {
+			g.replica.Offer(now, proposed, source)
+		} else {
+			g.replica.Propose(now, proposed)
+		}
 		g.replica.AddOwnAddress(now, ownAddress)
 	}, func() bool {
-		return !g.replica.CanCommit(proposed) && record.ComparePositions(ledger.GetNewest(), g.replica.GetNewest()) == 0
+		lacksParent := !isRecovery && parent.Includes(ledger.GetNewest()) && !ledger.GetNewest().Includes(parent)
+		return !g.replica.CanCommit(proposed) && g.isLedgerCurrent() && !lacksParent
 	})
 	return consensus.FindOutcome(ledger.GetNewest(), parent, proposed)
+}
+
+// WaitUntilSettled returns nil once the log includes committed, and has the members that it calls for.
+func (g *Group) WaitUntilSettled(ctx context.Context, committed *record.Record) error {
+	return g.repeatUntil(ctx, func(time.Time) {}, func() bool { return g.replica.IsSettled() && g.replica.GetState().Head.Includes(committed) })
 }
 
 // ConfirmNewest returns nil once the ledger holds every record that was committed before the call.
 func (g *Group) ConfirmNewest(ctx context.Context) error {
 	var firstID uint64
+	var confirmed *record.Record
 	return g.repeatUntil(ctx, func(now time.Time) {
-		if readID := g.replica.StartRead(now); firstID == 0 {
-			firstID = readID
+		if confirmed == nil {
+			firstID = cmp.Or(firstID, g.replica.StartRead(now))
 		}
-	}, func() bool { return firstID != 0 && g.replica.IsReadFinished(firstID) })
+	}, func() bool {
+		if confirmed == nil && firstID != 0 && g.replica.IsReadFinished(firstID) {
+			confirmed = g.replica.GetState().Head
+		}
+		return confirmed != nil && g.config.Ledger.GetNewest().Includes(confirmed)
+	})
+}
+
+// CommitMembers returns nil once the log includes entries.
+func (g *Group) CommitMembers(ctx context.Context, entries []*trackerpb.Member) error {
+	return g.repeatUntil(ctx, func(now time.Time) { g.replica.ProposeMembers(now, entries) }, func() bool {
+		entries = g.replica.ListMissingMembers(entries)
+		return len(entries) == 0
+	})
+}
+
+// ProposeControllerEntry is as in consensus.Replica.
+func (g *Group) ProposeControllerEntry(entry *trackerpb.ControllerEntry) {
+	g.applyInput(func(now time.Time) { g.replica.ProposeControllerEntry(now, entry) })
+}
+
+// ProposeDelivery is as in consensus.Replica.
+func (g *Group) ProposeDelivery(eventID string) {
+	g.applyInput(func(now time.Time) { g.replica.ProposeDelivery(now, eventID) })
+}
+
+// SetWebhook is as in consensus.Replica.
+func (g *Group) SetWebhook(hasWebhook bool) {
+	g.applyInput(func(time.Time) { g.replica.SetWebhook(hasWebhook) })
+}
+
+// SetNodes is as in consensus.Replica.
+func (g *Group) SetNodes(nodes consensus.Nodes) {
+	g.applyInput(func(now time.Time) { g.replica.SetNodes(now, nodes) })
+	g.viewChanges.Notify()
+}
+
+// ReadState calls read, which must not block or keep its argument, with the applied state.
+func (g *Group) ReadState(read func(*consensus.State)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	read(g.replica.GetState())
 }
 
 // GetPending is as in consensus.Replica.
@@ -83,6 +143,3 @@ func (g *Group) GetPending() *record.Record {
 func (g *Group) AddOwnAddress(address string) {
 	g.applyInput(func(now time.Time) { g.replica.AddOwnAddress(now, address) })
 }
-
-// RestartVoter is as in consensus.Replica.
-func (g *Group) RestartVoter() { g.applyInput(g.replica.RestartVoter) }

@@ -23,10 +23,10 @@ func (p *peer) listSupersededRecords() []*record.Record {
 	return slices.DeleteFunc(history[:max(0, len(history)-1)], func(old *record.Record) bool { return old.State.GetChannel(record.DefaultChannel).Active == nil })
 }
 
-// buildGossipHandler answers that the oldest record is the newest, and that the mock has caught up.
+// buildGossipHandler answers that the oldest record is the newest.
 func (p *peer) buildGossipHandler() http.Handler {
 	return transport.NewHandler(maxGossipBytes, func(context.Context, *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
-		response := &agentpb.GossipResponse{IsCaughtUp: true}
+		response := &agentpb.GossipResponse{}
 		if superseded := p.listSupersededRecords(); len(superseded) > 0 {
 			response.Envelope = superseded[0].Envelope
 		}

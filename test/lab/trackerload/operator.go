@@ -57,7 +57,7 @@ func (r *run) publishRelease(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		state.Action, state.ActionChannel, state.CreatedAt, state.Voters = record.ActionPublish, record.DefaultChannel, time.Now(), head.Voters
+		state.Action, state.ActionChannel, state.CreatedAt = record.ActionPublish, record.DefaultChannel, time.Now()
 		state.Channels[record.DefaultChannel] = record.Channel{Active: &record.Release{
 			Name: name, ManifestDigest: sha256.Sum256([]byte(name)), ManifestSize: 1, SizeBytes: releaseSizeBytes, Position: state.Position,
 		}}

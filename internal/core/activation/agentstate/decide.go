@@ -19,7 +19,7 @@ type Inputs struct {
 	// HasController is set while a connected tracker has a leader.
 	HasController bool
 	IsCaughtUp    bool
-	// IsIsolated is set if neither the controller nor enough peers have answered recently, so that Fleet may lack a rollback.
+	// IsIsolated is set if the tracker group has not confirmed Fleet recently, so that it may lack a rollback.
 	IsIsolated bool
 	// LostPosition is that of an earlier canary release that no node holds, or zero.
 	LostPosition record.Position
@@ -126,9 +126,9 @@ func (v *View) newActivation() Attempt {
 	})
 }
 
-// HasUngrantedSwitch reports whether Inputs.IsIsolated would withhold Assigned. A rollback is never withheld.
+// HasUngrantedSwitch reports whether Inputs.IsIsolated would withhold Assigned.
 func (v *View) HasUngrantedSwitch() bool {
-	return v.Assigned != nil && !v.Assigned.IsRollback && !rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks())
+	return v.Assigned != nil && !rollout.NeedsGrant(v.Channel, v.Assigned, v.config.HasHooks())
 }
 
 func (v *View) isWithheldByIsolation() bool { return v.inputs.IsIsolated && v.HasUngrantedSwitch() }

@@ -111,18 +111,3 @@ func TestRetryAppliesAlthoughItReplacesProvisionalRecords(t *testing.T) {
 	s.channel.HookRetryPosition = s.advancePosition()
 	require.Equal(t, []string{"load v2"}, s.runActions())
 }
-
-func TestIsolatedServerWithoutHooksFollowsOnlyARollback(t *testing.T) {
-	s := newTestServer(Config{})
-	s.config.HasActivationHook = false
-	s.restartProcess()
-	s.publishRelease("v2")
-	s.inputs.HasController, s.inputs.IsIsolated = false, true
-	require.Empty(t, s.runActions())
-	require.Contains(t, s.getReport().Reason, "waiting for a majority")
-	s.publishRollback("v0")
-	require.Equal(t, []string{"switch v0"}, s.runActions())
-	s.publishRelease("v3")
-	s.inputs.IsIsolated = false
-	require.Equal(t, []string{"switch v3"}, s.runActions())
-}

@@ -265,3 +265,18 @@ func TestInterruptedHookWaitsForAResumeAndYieldsToAFix(t *testing.T) {
 	s.inputs.Fleet.Limits.IsPaused, s.inputs.VerifiedIDs = false, s.inputs.VerifiedIDs[:2]
 	require.Empty(t, s.runActions())
 }
+
+func TestEverySwitchWithoutAGrantWaitsForAConfirmation(t *testing.T) {
+	s := newTestServer(Config{})
+	s.config.HasActivationHook = false
+	s.publishRelease("v2")
+	s.inputs.HasController, s.inputs.IsIsolated = false, true
+	require.Empty(t, s.runActions())
+	s.inputs.IsIsolated = false
+	require.Equal(t, []string{"switch v2"}, s.runActions())
+	s.publishRollback("v1")
+	s.inputs.HasController, s.inputs.IsIsolated = false, true
+	require.Empty(t, s.runActions())
+	s.inputs.IsIsolated = false
+	require.Equal(t, []string{"switch v1"}, s.runActions())
+}

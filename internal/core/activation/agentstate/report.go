@@ -88,7 +88,7 @@ func (v *View) explainState() string {
 	case v.health.cause != "":
 		return v.health.cause
 	case v.inputs.IsCaughtUp && v.isWithheldByIsolation() && v.isVerified(newRelease(v.Assigned)):
-		return "waiting for a majority of the trackers or of the servers, since the release may have been rolled back"
+		return "waiting for a majority of the trackers and other voters, since the release may have been rolled back"
 	case v.Assigned == nil && (v.isEarlierReleaseWithheld || v.HookState == fleetstatus.HookPending && v.mayHavePassed(v.Current.Position)):
 		return fmt.Sprintf("%s, and the service may have loaded a later release than the server can activate now; "+
 			"it waits for that or a newer one, or for retry-hook %s", fleetstatus.UnprovenDiskPrefix, v.config.Self.Name)

@@ -1,25 +1,14 @@
 package rollout
 
 import (
-	"slices"
-
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
 
-// Log is the result of the controller's entries in the Raft log of one cluster. It is immutable.
-//
-// A cluster ends with its processes, so each member first contributes the last state that it has.
-// The leader starts the controller from the newest.
+// Log is the result of the controller's entries in the trackers' log. It is immutable.
 type Log struct {
-	State                State
-	ContributorAddresses []string // in ascending order
-	IsStarted            bool
-}
-
-// NewContribution returns the entry with which the member at address contributes state.
-func NewContribution(address string, state State) *trackerpb.ControllerEntry {
-	return &trackerpb.ControllerEntry{ContributorAddress: address, Change: EncodeState(state)}
+	State State
+	// IsStarted is false for a new, imported or recovered state, until an entry has replaced it whole.
+	IsStarted bool
 }
 
 // NewEntry returns the entry that applies Advance to l, or nil if that changes nothing. Its version is at least
@@ -37,13 +26,8 @@ func (l Log) NewEntry(input Input, minVersion uint64) *trackerpb.ControllerEntry
 
 // ApplyEntry returns l after entry. It ignores a change that was derived from another state.
 func (l Log) ApplyEntry(entry *trackerpb.ControllerEntry) Log {
-	switch change, address := entry.GetChange(), entry.GetContributorAddress(); {
-	case address != "" && !l.IsStarted:
-		l.ContributorAddresses = record.MergeNames(l.ContributorAddresses, []string{address})
-		if contributed := DecodeState(change); contributed.IsNewerThan(l.State) {
-			l.State = contributed
-		}
-	case address != "", change.GetVersion() == 0:
+	switch change := entry.GetChange(); {
+	case change.GetVersion() == 0:
 	case !l.IsStarted && change.GetBaseVersion() == 0:
 		l.State, l.IsStarted = DecodeState(change), true
 	case l.IsStarted && change.GetBaseVersion() == l.State.Version:
@@ -52,17 +36,12 @@ func (l Log) ApplyEntry(entry *trackerpb.ControllerEntry) Log {
 	return l
 }
 
-// AwaitsContribution reports whether the member at address has yet to contribute.
-func (l Log) AwaitsContribution(address string) bool {
-	return !l.IsStarted && !slices.Contains(l.ContributorAddresses, address)
-}
-
 // EncodeLog returns the snapshot of l.
 func EncodeLog(l Log) *trackerpb.ControllerSnapshot {
-	return &trackerpb.ControllerSnapshot{State: EncodeState(l.State), ContributorAddresses: l.ContributorAddresses, IsStarted: l.IsStarted}
+	return &trackerpb.ControllerSnapshot{State: EncodeState(l.State), IsStarted: l.IsStarted}
 }
 
 // DecodeLog is the inverse of EncodeLog.
 func DecodeLog(snapshot *trackerpb.ControllerSnapshot) Log {
-	return Log{State: DecodeState(snapshot.GetState()), ContributorAddresses: snapshot.GetContributorAddresses(), IsStarted: snapshot.GetIsStarted()}
+	return Log{State: DecodeState(snapshot.GetState()), IsStarted: snapshot.GetIsStarted()}
 }

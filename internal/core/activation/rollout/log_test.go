@@ -49,18 +49,6 @@ func TestOneEntryGrantsEveryRack(t *testing.T) {
 	require.Nil(t, log.NewEntry(Input{Fleet: fleet, Servers: map[string][]Server{"llm": servers}}, 0), "the same input changes nothing")
 }
 
-func TestLogStartsFromTheNewestContribution(t *testing.T) {
-	var log Log
-	for address, version := range map[string]uint64{"a": 3, "b": 7, "c": 0} {
-		require.True(t, log.AwaitsContribution(address))
-		log = log.ApplyEntry(NewContribution(address, State{Version: version}))
-		require.False(t, log.AwaitsContribution(address))
-	}
-	log = log.ApplyEntry(log.NewEntry(Input{}, 0))
-	require.Equal(t, uint64(8), log.State.Version)
-	require.Equal(t, log, log.ApplyEntry(NewContribution("d", State{Version: 9})))
-}
-
 func TestLogIgnoresAChangeOfAnotherState(t *testing.T) {
 	fleet, servers := newLargeFleet()
 	lateStart := Log{}.NewEntry(Input{}, 9)

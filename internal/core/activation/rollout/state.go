@@ -226,13 +226,10 @@ func (s State) MarkIncomplete() State {
 	return s
 }
 
-// DiscardedVersion is the State.Version that a member gives a state which any other supersedes.
-const DiscardedVersion = 1
-
 // IsNewerThan reports whether s supersedes other. Members that a recovery has omitted may keep
 // raising the Version of their own state, so the generation and the epoch of RecordPosition rank first.
 func (s State) IsNewerThan(other State) bool {
-	if min(s.Version, other.Version) <= DiscardedVersion {
+	if min(s.Version, other.Version) == 0 {
 		return s.Version > other.Version
 	}
 	position, otherPosition := s.RecordPosition, other.RecordPosition

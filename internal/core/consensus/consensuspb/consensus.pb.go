@@ -26,34 +26,87 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// AcceptorState is the part of a member's Raft state that outlasts a cluster.
-type AcceptorState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last record in its log that was not known to be committed; empty if there was none.
-	PendingEnvelope []byte `protobuf:"bytes,3,opt,name=pending_envelope,json=pendingEnvelope,proto3" json:"pending_envelope,omitempty"`
-	// The cluster and the term in which it has last accepted that record, or 0.
-	ClusterId uint64 `protobuf:"fixed64,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Term      uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
-	// The last clusters that the process had left before.
-	EarlierClusterIds []uint64 `protobuf:"fixed64,12,rep,packed,name=earlier_cluster_ids,json=earlierClusterIds,proto3" json:"earlier_cluster_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+// DiskState is what a process knows about the entries that its member has acknowledged.
+type DiskState int32
+
+const (
+	// The disk was empty or restored, so it may lack any of them.
+	DiskState_DISK_STATE_LOST DiskState = 0
+	// The disk was mounted again, so it may be an older snapshot of the block device.
+	DiskState_DISK_STATE_UNVERIFIED DiskState = 1
+	// The disk has all of them.
+	DiskState_DISK_STATE_INTACT DiskState = 2
+)
+
+// Enum value maps for DiskState.
+var (
+	DiskState_name = map[int32]string{
+		0: "DISK_STATE_LOST",
+		1: "DISK_STATE_UNVERIFIED",
+		2: "DISK_STATE_INTACT",
+	}
+	DiskState_value = map[string]int32{
+		"DISK_STATE_LOST":       0,
+		"DISK_STATE_UNVERIFIED": 1,
+		"DISK_STATE_INTACT":     2,
+	}
+)
+
+func (x DiskState) Enum() *DiskState {
+	p := new(DiskState)
+	*p = x
+	return p
 }
 
-func (x *AcceptorState) Reset() {
-	*x = AcceptorState{}
+func (x DiskState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_consensus_consensuspb_consensus_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskState) Type() protoreflect.EnumType {
+	return &file_internal_core_consensus_consensuspb_consensus_proto_enumTypes[0]
+}
+
+func (x DiskState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskState.Descriptor instead.
+func (DiskState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{0}
+}
+
+// Voter is one member of a cluster.
+type Voter struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Empty for a tracker, which is whoever answers at its address.
+	NodeName string `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// Its Raft ID.
+	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	// No process has had id, since the member was absent when the cluster was founded.
+	IsPlaceholder bool `protobuf:"varint,4,opt,name=is_placeholder,json=isPlaceholder,proto3" json:"is_placeholder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voter) Reset() {
+	*x = Voter{}
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AcceptorState) String() string {
+func (x *Voter) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AcceptorState) ProtoMessage() {}
+func (*Voter) ProtoMessage() {}
 
-func (x *AcceptorState) ProtoReflect() protoreflect.Message {
+func (x *Voter) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -65,380 +118,261 @@ func (x *AcceptorState) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AcceptorState.ProtoReflect.Descriptor instead.
-func (*AcceptorState) Descriptor() ([]byte, []int) {
+// Deprecated: Use Voter.ProtoReflect.Descriptor instead.
+func (*Voter) Descriptor() ([]byte, []int) {
 	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *AcceptorState) GetPendingEnvelope() []byte {
+func (x *Voter) GetAddress() string {
 	if x != nil {
-		return x.PendingEnvelope
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Voter) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *Voter) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Voter) GetIsPlaceholder() bool {
+	if x != nil {
+		return x.IsPlaceholder
+	}
+	return false
+}
+
+type VoterSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Voters        []*Voter               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterSet) Reset() {
+	*x = VoterSet{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterSet) ProtoMessage() {}
+
+func (x *VoterSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterSet.ProtoReflect.Descriptor instead.
+func (*VoterSet) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VoterSet) GetVoters() []*Voter {
+	if x != nil {
+		return x.Voters
 	}
 	return nil
 }
 
-func (x *AcceptorState) GetClusterId() uint64 {
+// Configuration names the members of a cluster.
+type Configuration struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Voters    []*Voter               `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The sets that voters replace, until the cluster has committed an entry without them.
+	Previous []*VoterSet `protobuf:"bytes,3,rep,name=previous,proto3" json:"previous,omitempty"`
+	// The index of the founder's snapshot. The state counts as committed once a later entry is.
+	FoundingIndex uint64 `protobuf:"varint,4,opt,name=founding_index,json=foundingIndex,proto3" json:"founding_index,omitempty"`
+	// Members that may hold a confirmed command which the log lacks. The cluster accepts no command until they have answered.
+	Awaited []*Voter `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// While members are awaited: the end of the most advanced earlier log whose record and members this cluster has taken over.
+	Examined      *LogEnd `protobuf:"bytes,6,opt,name=examined,proto3" json:"examined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Configuration) Reset() {
+	*x = Configuration{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configuration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configuration) ProtoMessage() {}
+
+func (x *Configuration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
+func (*Configuration) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Configuration) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *AcceptorState) GetTerm() uint64 {
+func (x *Configuration) GetVoters() []*Voter {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Configuration) GetPrevious() []*VoterSet {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *Configuration) GetFoundingIndex() uint64 {
+	if x != nil {
+		return x.FoundingIndex
+	}
+	return 0
+}
+
+func (x *Configuration) GetAwaited() []*Voter {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Configuration) GetExamined() *LogEnd {
+	if x != nil {
+		return x.Examined
+	}
+	return nil
+}
+
+// LogEnd identifies the last entry of a log.
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogEnd) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *AcceptorState) GetEarlierClusterIds() []uint64 {
+func (x *LogEnd) GetIndex() uint64 {
 	if x != nil {
-		return x.EarlierClusterIds
+		return x.Index
 	}
-	return nil
+	return 0
 }
 
-// AcceptorStateFile is the content of a tracker's ballot.pb.
-type AcceptorStateFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	AcceptorState *AcceptorState         `protobuf:"bytes,2,opt,name=acceptor_state,json=acceptorState,proto3" json:"acceptor_state,omitempty"`
+// Entry is a normal entry of the log. That of a change of members has a VoterSet as its context.
+type Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the proposer's clock.
+	UnixMicroseconds int64 `protobuf:"varint,1,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	// A command: a child of the head, as a patch against it.
+	Record []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// A descendant of the head that a ledger or an awaited member holds, as a patch against the head.
+	AdoptedRecord []byte `protobuf:"bytes,3,opt,name=adopted_record,json=adoptedRecord,proto3" json:"adopted_record,omitempty"`
+	// The awaited member that holds no record beyond adopted_record, or beyond the head.
+	Returned   *Voter                     `protobuf:"bytes,4,opt,name=returned,proto3" json:"returned,omitempty"`
+	Controller *trackerpb.ControllerEntry `protobuf:"bytes,5,opt,name=controller,proto3" json:"controller,omitempty"`
+	Membership *trackerpb.Membership      `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The webhook has accepted the events up to this one.
+	DeliveredEventId string `protobuf:"bytes,7,opt,name=delivered_event_id,json=deliveredEventId,proto3" json:"delivered_event_id,omitempty"`
+	// Set if the log of returned is more advanced than Configuration.examined: its end, and those of its members that must answer too.
+	Examined      *LogEnd  `protobuf:"bytes,8,opt,name=examined,proto3" json:"examined,omitempty"`
+	Awaited       []*Voter `protobuf:"bytes,9,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AcceptorStateFile) Reset() {
-	*x = AcceptorStateFile{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptorStateFile) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptorStateFile) ProtoMessage() {}
-
-func (x *AcceptorStateFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptorStateFile.ProtoReflect.Descriptor instead.
-func (*AcceptorStateFile) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *AcceptorStateFile) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
-}
-
-func (x *AcceptorStateFile) GetAcceptorState() *AcceptorState {
-	if x != nil {
-		return x.AcceptorState
-	}
-	return nil
-}
-
-// PollRequest asks the tracker at a member's address for its Status.
-type PollRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the last record that the caller has received in a Status from this address.
-	Position *recordpb.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The caller's newest record, unless that last record includes it.
-	Envelope []byte `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	// As in Message.
-	Token         []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PollRequest) Reset() {
-	*x = PollRequest{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PollRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PollRequest) ProtoMessage() {}
-
-func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
-func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *PollRequest) GetPosition() *recordpb.Position {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *PollRequest) GetEnvelope() []byte {
-	if x != nil {
-		return x.Envelope
-	}
-	return nil
-}
-
-func (x *PollRequest) GetToken() []byte {
-	if x != nil {
-		return x.Token
-	}
-	return nil
-}
-
-// Status describes one tracker process.
-type Status struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// SHA-256 of the token of its messages, which is constant for the life of the process.
-	TokenDigest []byte `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
-	// Its Raft ID in cluster_id, or in the next cluster that it joins.
-	VoterId uint64 `protobuf:"fixed64,2,opt,name=voter_id,json=voterId,proto3" json:"voter_id,omitempty"`
-	// 0 while it is in no cluster.
-	ClusterId uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	HasLeader bool   `protobuf:"varint,4,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	IsLeader  bool   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	// Its version applies the entries of the rollout controller.
-	HasController bool `protobuf:"varint,50,opt,name=has_controller,json=hasController,proto3" json:"has_controller,omitempty"`
-	// It has a leader, has caught up with it, and needs no replaced voter for a majority.
-	IsVoting bool `protobuf:"varint,13,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	// It is in no cluster, and may join one. Set only for a caller with the token of a member that answers its polls.
-	IsAvailable bool `protobuf:"varint,6,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
-	// It has caught up with a leader since the process started.
-	IsCurrent bool `protobuf:"varint,7,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	// The members with which it would form a cluster, and whether by a recovery.
-	Addresses  []string `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	IsRecovery bool     `protobuf:"varint,9,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
-	// Set while it is available.
-	AcceptorState *AcceptorState `protobuf:"bytes,10,opt,name=acceptor_state,json=acceptorState,proto3" json:"acceptor_state,omitempty"`
-	// Of its newest record.
-	Position *recordpb.Position `protobuf:"bytes,11,opt,name=position,proto3" json:"position,omitempty"`
-	// That record, if the request had another position.
-	Envelope []byte `protobuf:"bytes,12,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	// The nodes that it knows, other than ephemeral ones.
-	NodeCount uint32 `protobuf:"varint,14,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	// Its disk was empty or restored, and has not caught up since.
-	HasLostDisk bool `protobuf:"varint,30,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
-	// The members before a change that it has seen, until their successors have a leader, and a quorum of the nodes has stored it.
-	PreviousAddresses []string `protobuf:"bytes,31,rep,name=previous_addresses,json=previousAddresses,proto3" json:"previous_addresses,omitempty"`
-	// Its disk may be an older snapshot of the block device, and no cluster that accepts records has confirmed it since.
-	MayHaveOldDisk bool `protobuf:"varint,32,opt,name=may_have_old_disk,json=mayHaveOldDisk,proto3" json:"may_have_old_disk,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Status) Reset() {
-	*x = Status{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Status) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Status) ProtoMessage() {}
-
-func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Status.ProtoReflect.Descriptor instead.
-func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Status) GetTokenDigest() []byte {
-	if x != nil {
-		return x.TokenDigest
-	}
-	return nil
-}
-
-func (x *Status) GetVoterId() uint64 {
-	if x != nil {
-		return x.VoterId
-	}
-	return 0
-}
-
-func (x *Status) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *Status) GetHasLeader() bool {
-	if x != nil {
-		return x.HasLeader
-	}
-	return false
-}
-
-func (x *Status) GetIsLeader() bool {
-	if x != nil {
-		return x.IsLeader
-	}
-	return false
-}
-
-func (x *Status) GetHasController() bool {
-	if x != nil {
-		return x.HasController
-	}
-	return false
-}
-
-func (x *Status) GetIsVoting() bool {
-	if x != nil {
-		return x.IsVoting
-	}
-	return false
-}
-
-func (x *Status) GetIsAvailable() bool {
-	if x != nil {
-		return x.IsAvailable
-	}
-	return false
-}
-
-func (x *Status) GetIsCurrent() bool {
-	if x != nil {
-		return x.IsCurrent
-	}
-	return false
-}
-
-func (x *Status) GetAddresses() []string {
-	if x != nil {
-		return x.Addresses
-	}
-	return nil
-}
-
-func (x *Status) GetIsRecovery() bool {
-	if x != nil {
-		return x.IsRecovery
-	}
-	return false
-}
-
-func (x *Status) GetAcceptorState() *AcceptorState {
-	if x != nil {
-		return x.AcceptorState
-	}
-	return nil
-}
-
-func (x *Status) GetPosition() *recordpb.Position {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *Status) GetEnvelope() []byte {
-	if x != nil {
-		return x.Envelope
-	}
-	return nil
-}
-
-func (x *Status) GetNodeCount() uint32 {
-	if x != nil {
-		return x.NodeCount
-	}
-	return 0
-}
-
-func (x *Status) GetHasLostDisk() bool {
-	if x != nil {
-		return x.HasLostDisk
-	}
-	return false
-}
-
-func (x *Status) GetPreviousAddresses() []string {
-	if x != nil {
-		return x.PreviousAddresses
-	}
-	return nil
-}
-
-func (x *Status) GetMayHaveOldDisk() bool {
-	if x != nil {
-		return x.MayHaveOldDisk
-	}
-	return false
-}
-
-// Message carries one Raft message.
-type Message struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's secret, which it sends only to the addresses of members.
-	Token     []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// An encoded raftpb.Message.
-	RaftMessage []byte `protobuf:"bytes,3,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
-	// The sender cannot rule out that the cluster lacks a record which an origin alone has confirmed.
-	AwaitsOrigins bool `protobuf:"varint,4,opt,name=awaits_origins,json=awaitsOrigins,proto3" json:"awaits_origins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Message) Reset() {
-	*x = Message{}
+func (x *Entry) Reset() {
+	*x = Entry{}
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Message) String() string {
+func (x *Entry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Message) ProtoMessage() {}
+func (*Entry) ProtoMessage() {}
 
-func (x *Message) ProtoReflect() protoreflect.Message {
+func (x *Entry) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -450,47 +384,84 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Message.ProtoReflect.Descriptor instead.
-func (*Message) Descriptor() ([]byte, []int) {
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
 	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Message) GetToken() []byte {
+func (x *Entry) GetUnixMicroseconds() int64 {
 	if x != nil {
-		return x.Token
-	}
-	return nil
-}
-
-func (x *Message) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
+		return x.UnixMicroseconds
 	}
 	return 0
 }
 
-func (x *Message) GetRaftMessage() []byte {
+func (x *Entry) GetRecord() []byte {
 	if x != nil {
-		return x.RaftMessage
+		return x.Record
 	}
 	return nil
 }
 
-func (x *Message) GetAwaitsOrigins() bool {
+func (x *Entry) GetAdoptedRecord() []byte {
 	if x != nil {
-		return x.AwaitsOrigins
+		return x.AdoptedRecord
 	}
-	return false
+	return nil
 }
 
-// Snapshot is the replicated state of a cluster.
+func (x *Entry) GetReturned() *Voter {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+func (x *Entry) GetController() *trackerpb.ControllerEntry {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+func (x *Entry) GetMembership() *trackerpb.Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *Entry) GetDeliveredEventId() string {
+	if x != nil {
+		return x.DeliveredEventId
+	}
+	return ""
+}
+
+func (x *Entry) GetExamined() *LogEnd {
+	if x != nil {
+		return x.Examined
+	}
+	return nil
+}
+
+func (x *Entry) GetAwaited() []*Voter {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+// Snapshot is the replicated state.
 type Snapshot struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last committed record; empty if the fleet has none.
-	Envelope []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	// The Raft ID of each member, by address.
-	VoterIds      map[string]uint64             `protobuf:"bytes,2,rep,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Controller    *trackerpb.ControllerSnapshot `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Configuration *Configuration         `protobuf:"bytes,1,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The head: the last committed record.
+	Envelope   []byte                        `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Controller *trackerpb.ControllerSnapshot `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
+	Membership *trackerpb.Membership         `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
+	// An events.Log.
+	Events        []byte `protobuf:"bytes,5,opt,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,16 +496,16 @@ func (*Snapshot) Descriptor() ([]byte, []int) {
 	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Snapshot) GetEnvelope() []byte {
+func (x *Snapshot) GetConfiguration() *Configuration {
 	if x != nil {
-		return x.Envelope
+		return x.Configuration
 	}
 	return nil
 }
 
-func (x *Snapshot) GetVoterIds() map[string]uint64 {
+func (x *Snapshot) GetEnvelope() []byte {
 	if x != nil {
-		return x.VoterIds
+		return x.Envelope
 	}
 	return nil
 }
@@ -546,65 +517,782 @@ func (x *Snapshot) GetController() *trackerpb.ControllerSnapshot {
 	return nil
 }
 
+func (x *Snapshot) GetMembership() *trackerpb.Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *Snapshot) GetEvents() []byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// Backup is the content of a file of "trackers backup".
+type Backup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// An encoded Snapshot, and its SHA-256.
+	Snapshot      []byte `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Backup) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Backup) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Backup) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// Identity is stored beside the log. A voter ID joins one cluster at most.
+type Identity struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	VoterId uint64                 `protobuf:"fixed64,1,opt,name=voter_id,json=voterId,proto3" json:"voter_id,omitempty"`
+	// 0 while the process is idle.
+	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The stored log is that of voter_id. Otherwise it is from an earlier ID, and is kept until a snapshot replaces it.
+	OwnsLog   bool      `protobuf:"varint,3,opt,name=owns_log,json=ownsLog,proto3" json:"owns_log,omitempty"`
+	DiskState DiskState `protobuf:"varint,4,opt,name=disk_state,json=diskState,proto3,enum=rackswarm.consensus.v1.DiskState" json:"disk_state,omitempty"`
+	// The highest term of the earlier IDs.
+	MaxTerm uint64 `protobuf:"varint,5,opt,name=max_term,json=maxTerm,proto3" json:"max_term,omitempty"`
+	// The last IDs that this disk has had since it was lost. It has acknowledged nothing under them, or else it would have a log.
+	EarlierIds    []uint64 `protobuf:"fixed64,6,rep,packed,name=earlier_ids,json=earlierIds,proto3" json:"earlier_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Identity) GetVoterId() uint64 {
+	if x != nil {
+		return x.VoterId
+	}
+	return 0
+}
+
+func (x *Identity) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Identity) GetOwnsLog() bool {
+	if x != nil {
+		return x.OwnsLog
+	}
+	return false
+}
+
+func (x *Identity) GetDiskState() DiskState {
+	if x != nil {
+		return x.DiskState
+	}
+	return DiskState_DISK_STATE_LOST
+}
+
+func (x *Identity) GetMaxTerm() uint64 {
+	if x != nil {
+		return x.MaxTerm
+	}
+	return 0
+}
+
+func (x *Identity) GetEarlierIds() []uint64 {
+	if x != nil {
+		return x.EarlierIds
+	}
+	return nil
+}
+
+// PollRequest asks the process at a member's address for its Status.
+type PollRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Message.
+	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Where the callee can poll the caller; empty if the caller does not know.
+	CallerAddress string `protobuf:"bytes,2,opt,name=caller_address,json=callerAddress,proto3" json:"caller_address,omitempty"`
+	// The address that the caller has dialed, if it expects a tracker there.
+	TrackerAddress string `protobuf:"bytes,3,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
+	// Set for an awaited member: the position of the caller's head.
+	HeadPosition  *recordpb.Position `protobuf:"bytes,4,opt,name=head_position,json=headPosition,proto3" json:"head_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRequest) Reset() {
+	*x = PollRequest{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRequest) ProtoMessage() {}
+
+func (x *PollRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
+func (*PollRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PollRequest) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *PollRequest) GetCallerAddress() string {
+	if x != nil {
+		return x.CallerAddress
+	}
+	return ""
+}
+
+func (x *PollRequest) GetTrackerAddress() string {
+	if x != nil {
+		return x.TrackerAddress
+	}
+	return ""
+}
+
+func (x *PollRequest) GetHeadPosition() *recordpb.Position {
+	if x != nil {
+		return x.HeadPosition
+	}
+	return nil
+}
+
+// Status describes one process.
+type Status struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256 of the token of its messages, which is constant for the life of the process.
+	TokenDigest []byte `protobuf:"bytes,1,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	// Empty for a tracker.
+	NodeName  string    `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Identity  *Identity `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	HasLeader bool      `protobuf:"varint,4,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	IsLeader  bool      `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// It has a leader, has caught up with it, and is in no joint configuration.
+	IsVoting bool `protobuf:"varint,6,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// It is idle, has stored its identity, and would join the caller's cluster.
+	IsAvailable bool `protobuf:"varint,7,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
+	// It has caught up with a leader since the process started.
+	HasBeenCurrent bool `protobuf:"varint,8,opt,name=has_been_current,json=hasBeenCurrent,proto3" json:"has_been_current,omitempty"`
+	HasDiskError   bool `protobuf:"varint,9,opt,name=has_disk_error,json=hasDiskError,proto3" json:"has_disk_error,omitempty"`
+	// It leads, and has no change of members to make.
+	IsSettled bool `protobuf:"varint,10,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// It can post events to a webhook.
+	HasWebhook bool `protobuf:"varint,11,opt,name=has_webhook,json=hasWebhook,proto3" json:"has_webhook,omitempty"`
+	// The group ID of the record with which it would form or recover the group, or 0.
+	OfferedGroupId uint64 `protobuf:"fixed64,12,opt,name=offered_group_id,json=offeredGroupId,proto3" json:"offered_group_id,omitempty"`
+	// The remaining fields describe its log, if it has one.
+	GroupId           uint64             `protobuf:"fixed64,13,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	FleetName         string             `protobuf:"bytes,14,opt,name=fleet_name,json=fleetName,proto3" json:"fleet_name,omitempty"`
+	LastTerm          uint64             `protobuf:"varint,15,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex         uint64             `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	AppliedIndex      uint64             `protobuf:"varint,17,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	HeadPosition      *recordpb.Position `protobuf:"bytes,18,opt,name=head_position,json=headPosition,proto3" json:"head_position,omitempty"`
+	ControllerVersion uint64             `protobuf:"varint,19,opt,name=controller_version,json=controllerVersion,proto3" json:"controller_version,omitempty"`
+	Configuration     *Configuration     `protobuf:"bytes,20,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The record that would be the head if the whole log were committed. Only an available
+	// member sends it, in answer to a lower head_position or to a sibling of its own.
+	LastEnvelope []byte `protobuf:"bytes,21,opt,name=last_envelope,json=lastEnvelope,proto3" json:"last_envelope,omitempty"`
+	// The request had a head_position.
+	HasComparedHead bool `protobuf:"varint,22,opt,name=has_compared_head,json=hasComparedHead,proto3" json:"has_compared_head,omitempty"`
+	// It leads, and every voter has known the present members for so long that it has stored them.
+	HasStableMembers bool `protobuf:"varint,23,opt,name=has_stable_members,json=hasStableMembers,proto3" json:"has_stable_members,omitempty"`
+	// Set with has_compared_head: the members of every set in its log that may be in effect.
+	Members       []*Voter `protobuf:"bytes,24,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Status) Reset() {
+	*x = Status{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Status) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Status) ProtoMessage() {}
+
+func (x *Status) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Status.ProtoReflect.Descriptor instead.
+func (*Status) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Status) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return nil
+}
+
+func (x *Status) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *Status) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *Status) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *Status) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *Status) GetIsVoting() bool {
+	if x != nil {
+		return x.IsVoting
+	}
+	return false
+}
+
+func (x *Status) GetIsAvailable() bool {
+	if x != nil {
+		return x.IsAvailable
+	}
+	return false
+}
+
+func (x *Status) GetHasBeenCurrent() bool {
+	if x != nil {
+		return x.HasBeenCurrent
+	}
+	return false
+}
+
+func (x *Status) GetHasDiskError() bool {
+	if x != nil {
+		return x.HasDiskError
+	}
+	return false
+}
+
+func (x *Status) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
+func (x *Status) GetHasWebhook() bool {
+	if x != nil {
+		return x.HasWebhook
+	}
+	return false
+}
+
+func (x *Status) GetOfferedGroupId() uint64 {
+	if x != nil {
+		return x.OfferedGroupId
+	}
+	return 0
+}
+
+func (x *Status) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Status) GetFleetName() string {
+	if x != nil {
+		return x.FleetName
+	}
+	return ""
+}
+
+func (x *Status) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Status) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Status) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Status) GetHeadPosition() *recordpb.Position {
+	if x != nil {
+		return x.HeadPosition
+	}
+	return nil
+}
+
+func (x *Status) GetControllerVersion() uint64 {
+	if x != nil {
+		return x.ControllerVersion
+	}
+	return 0
+}
+
+func (x *Status) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Status) GetLastEnvelope() []byte {
+	if x != nil {
+		return x.LastEnvelope
+	}
+	return nil
+}
+
+func (x *Status) GetHasComparedHead() bool {
+	if x != nil {
+		return x.HasComparedHead
+	}
+	return false
+}
+
+func (x *Status) GetHasStableMembers() bool {
+	if x != nil {
+		return x.HasStableMembers
+	}
+	return false
+}
+
+func (x *Status) GetMembers() []*Voter {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// Message carries one Raft message.
+type Message struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's secret, which it sends only to the addresses of members.
+	Token     []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// An encoded raftpb.Message.
+	RaftMessage   []byte `protobuf:"bytes,3,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Message) Reset() {
+	*x = Message{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Message) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Message) ProtoMessage() {}
+
+func (x *Message) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Message.ProtoReflect.Descriptor instead.
+func (*Message) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Message) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Message) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Message) GetRaftMessage() []byte {
+	if x != nil {
+		return x.RaftMessage
+	}
+	return nil
+}
+
+// NewestRequest asks a tracker or a node for its newest record.
+type NewestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer must include every record that was committed before the request.
+	IsConfirmed bool `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// How many peers in sequence may relay the request.
+	RelayLimit uint32 `protobuf:"varint,2,opt,name=relay_limit,json=relayLimit,proto3" json:"relay_limit,omitempty"`
+	// Of a record that the caller has. The answer may be a patch against it.
+	BaseDigest    []byte `protobuf:"bytes,3,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewestRequest) Reset() {
+	*x = NewestRequest{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewestRequest) ProtoMessage() {}
+
+func (x *NewestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewestRequest.ProtoReflect.Descriptor instead.
+func (*NewestRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NewestRequest) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *NewestRequest) GetRelayLimit() uint32 {
+	if x != nil {
+		return x.RelayLimit
+	}
+	return 0
+}
+
+func (x *NewestRequest) GetBaseDigest() []byte {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return nil
+}
+
+type NewestResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Envelope []byte                 `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	// The origins and servers that vote.
+	VoterAddresses []string `protobuf:"bytes,2,rep,name=voter_addresses,json=voterAddresses,proto3" json:"voter_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NewestResponse) Reset() {
+	*x = NewestResponse{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewestResponse) ProtoMessage() {}
+
+func (x *NewestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewestResponse.ProtoReflect.Descriptor instead.
+func (*NewestResponse) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *NewestResponse) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
+func (x *NewestResponse) GetVoterAddresses() []string {
+	if x != nil {
+		return x.VoterAddresses
+	}
+	return nil
+}
+
 var File_internal_core_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a.internal/format/record/recordpb/position.proto\x1a'internal/format/trackerpb/rollout.proto\"\xa3\x01\n" +
-	"\rAcceptorState\x12)\n" +
-	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelope\x12\x1d\n" +
+	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a.internal/format/record/recordpb/position.proto\x1a'internal/format/trackerpb/rollout.proto\x1a'internal/format/trackerpb/tracker.proto\"u\n" +
+	"\x05Voter\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12%\n" +
+	"\x0eis_placeholder\x18\x04 \x01(\bR\risPlaceholder\"A\n" +
+	"\bVoterSet\x125\n" +
+	"\x06voters\x18\x01 \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\x06voters\"\xbf\x02\n" +
+	"\rConfiguration\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\n" +
-	" \x01(\x06R\tclusterId\x12\x12\n" +
-	"\x04term\x18\v \x01(\x04R\x04term\x12.\n" +
-	"\x13earlier_cluster_ids\x18\f \x03(\x06R\x11earlierClusterIdsJ\x04\b\x04\x10\x05\"\x8e\x01\n" +
-	"\x11AcceptorStateFile\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12L\n" +
-	"\x0eacceptor_state\x18\x02 \x01(\v2%.rackswarm.consensus.v1.AcceptorStateR\racceptorStateJ\x04\b\x03\x10\x04\"z\n" +
-	"\vPollRequest\x129\n" +
-	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
-	"\benvelope\x18\x02 \x01(\fR\benvelope\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\fR\x05token\"\xa8\x05\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
+	"\x06voters\x18\x02 \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\x06voters\x12<\n" +
+	"\bprevious\x18\x03 \x03(\v2 .rackswarm.consensus.v1.VoterSetR\bprevious\x12%\n" +
+	"\x0efounding_index\x18\x04 \x01(\x04R\rfoundingIndex\x127\n" +
+	"\aawaited\x18\x05 \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\aawaited\x12:\n" +
+	"\bexamined\x18\x06 \x01(\v2\x1e.rackswarm.consensus.v1.LogEndR\bexamined\"2\n" +
+	"\x06LogEnd\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xda\x03\n" +
+	"\x05Entry\x12+\n" +
+	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12%\n" +
+	"\x0eadopted_record\x18\x03 \x01(\fR\radoptedRecord\x129\n" +
+	"\breturned\x18\x04 \x01(\v2\x1d.rackswarm.consensus.v1.VoterR\breturned\x12E\n" +
+	"\n" +
+	"controller\x18\x05 \x01(\v2%.rackswarm.tracker.v1.ControllerEntryR\n" +
+	"controller\x12@\n" +
+	"\n" +
+	"membership\x18\x06 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
+	"membership\x12,\n" +
+	"\x12delivered_event_id\x18\a \x01(\tR\x10deliveredEventId\x12:\n" +
+	"\bexamined\x18\b \x01(\v2\x1e.rackswarm.consensus.v1.LogEndR\bexamined\x127\n" +
+	"\aawaited\x18\t \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\aawaited\"\x97\x02\n" +
+	"\bSnapshot\x12K\n" +
+	"\rconfiguration\x18\x01 \x01(\v2%.rackswarm.consensus.v1.ConfigurationR\rconfiguration\x12\x1a\n" +
+	"\benvelope\x18\x02 \x01(\fR\benvelope\x12H\n" +
+	"\n" +
+	"controller\x18\x03 \x01(\v2(.rackswarm.tracker.v1.ControllerSnapshotR\n" +
+	"controller\x12@\n" +
+	"\n" +
+	"membership\x18\x04 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
+	"membership\x12\x16\n" +
+	"\x06events\x18\x05 \x01(\fR\x06events\"c\n" +
+	"\x06Backup\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xdd\x01\n" +
+	"\bIdentity\x12\x19\n" +
+	"\bvoter_id\x18\x01 \x01(\x06R\avoterId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x19\n" +
+	"\bowns_log\x18\x03 \x01(\bR\aownsLog\x12@\n" +
+	"\n" +
+	"disk_state\x18\x04 \x01(\x0e2!.rackswarm.consensus.v1.DiskStateR\tdiskState\x12\x19\n" +
+	"\bmax_term\x18\x05 \x01(\x04R\amaxTerm\x12\x1f\n" +
+	"\vearlier_ids\x18\x06 \x03(\x06R\n" +
+	"earlierIds\"\xb7\x01\n" +
+	"\vPollRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
+	"\x0ecaller_address\x18\x02 \x01(\tR\rcallerAddress\x12'\n" +
+	"\x0ftracker_address\x18\x03 \x01(\tR\x0etrackerAddress\x12B\n" +
+	"\rhead_position\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\fheadPosition\"\xcf\a\n" +
 	"\x06Status\x12!\n" +
-	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x19\n" +
-	"\bvoter_id\x18\x02 \x01(\x06R\avoterId\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
+	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x1b\n" +
+	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12<\n" +
+	"\bidentity\x18\x03 \x01(\v2 .rackswarm.consensus.v1.IdentityR\bidentity\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\x04 \x01(\bR\thasLeader\x12\x1b\n" +
-	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12%\n" +
-	"\x0ehas_controller\x182 \x01(\bR\rhasController\x12\x1b\n" +
-	"\tis_voting\x18\r \x01(\bR\bisVoting\x12!\n" +
-	"\fis_available\x18\x06 \x01(\bR\visAvailable\x12\x1d\n" +
+	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12\x1b\n" +
+	"\tis_voting\x18\x06 \x01(\bR\bisVoting\x12!\n" +
+	"\fis_available\x18\a \x01(\bR\visAvailable\x12(\n" +
+	"\x10has_been_current\x18\b \x01(\bR\x0ehasBeenCurrent\x12$\n" +
+	"\x0ehas_disk_error\x18\t \x01(\bR\fhasDiskError\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\a \x01(\bR\tisCurrent\x12\x1c\n" +
-	"\taddresses\x18\b \x03(\tR\taddresses\x12\x1f\n" +
-	"\vis_recovery\x18\t \x01(\bR\n" +
-	"isRecovery\x12L\n" +
-	"\x0eacceptor_state\x18\n" +
-	" \x01(\v2%.rackswarm.consensus.v1.AcceptorStateR\racceptorState\x129\n" +
-	"\bposition\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
-	"\benvelope\x18\f \x01(\fR\benvelope\x12\x1d\n" +
+	"is_settled\x18\n" +
+	" \x01(\bR\tisSettled\x12\x1f\n" +
+	"\vhas_webhook\x18\v \x01(\bR\n" +
+	"hasWebhook\x12(\n" +
+	"\x10offered_group_id\x18\f \x01(\x06R\x0eofferedGroupId\x12\x19\n" +
+	"\bgroup_id\x18\r \x01(\x06R\agroupId\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x0e \x01(\rR\tnodeCount\x12\"\n" +
-	"\rhas_lost_disk\x18\x1e \x01(\bR\vhasLostDisk\x12-\n" +
-	"\x12previous_addresses\x18\x1f \x03(\tR\x11previousAddresses\x12)\n" +
-	"\x11may_have_old_disk\x18  \x01(\bR\x0emayHaveOldDisk\"\x88\x01\n" +
+	"fleet_name\x18\x0e \x01(\tR\tfleetName\x12\x1b\n" +
+	"\tlast_term\x18\x0f \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rapplied_index\x18\x11 \x01(\x04R\fappliedIndex\x12B\n" +
+	"\rhead_position\x18\x12 \x01(\v2\x1d.rackswarm.record.v1.PositionR\fheadPosition\x12-\n" +
+	"\x12controller_version\x18\x13 \x01(\x04R\x11controllerVersion\x12K\n" +
+	"\rconfiguration\x18\x14 \x01(\v2%.rackswarm.consensus.v1.ConfigurationR\rconfiguration\x12#\n" +
+	"\rlast_envelope\x18\x15 \x01(\fR\flastEnvelope\x12*\n" +
+	"\x11has_compared_head\x18\x16 \x01(\bR\x0fhasComparedHead\x12,\n" +
+	"\x12has_stable_members\x18\x17 \x01(\bR\x10hasStableMembers\x127\n" +
+	"\amembers\x18\x18 \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\amembers\"a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12!\n" +
-	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\x12%\n" +
-	"\x0eawaits_origins\x18\x04 \x01(\bR\rawaitsOrigins\"\xfa\x01\n" +
-	"\bSnapshot\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\x12K\n" +
-	"\tvoter_ids\x18\x02 \x03(\v2..rackswarm.consensus.v1.Snapshot.VoterIdsEntryR\bvoterIds\x12H\n" +
-	"\n" +
-	"controller\x18\x03 \x01(\v2(.rackswarm.tracker.v1.ControllerSnapshotR\n" +
-	"controller\x1a;\n" +
-	"\rVoterIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B/Z-rackswarm/internal/core/consensus/consensuspbb\x06proto3"
+	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\"t\n" +
+	"\rNewestRequest\x12!\n" +
+	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x1f\n" +
+	"\vrelay_limit\x18\x02 \x01(\rR\n" +
+	"relayLimit\x12\x1f\n" +
+	"\vbase_digest\x18\x03 \x01(\fR\n" +
+	"baseDigest\"U\n" +
+	"\x0eNewestResponse\x12\x1a\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\x12'\n" +
+	"\x0fvoter_addresses\x18\x02 \x03(\tR\x0evoterAddresses*R\n" +
+	"\tDiskState\x12\x13\n" +
+	"\x0fDISK_STATE_LOST\x10\x00\x12\x19\n" +
+	"\x15DISK_STATE_UNVERIFIED\x10\x01\x12\x15\n" +
+	"\x11DISK_STATE_INTACT\x10\x02B/Z-rackswarm/internal/core/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_core_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once
@@ -618,30 +1306,53 @@ func file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP() []by
 	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_core_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_core_consensus_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_core_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_core_consensus_consensuspb_consensus_proto_goTypes = []any{
-	(*AcceptorState)(nil),                // 0: rackswarm.consensus.v1.AcceptorState
-	(*AcceptorStateFile)(nil),            // 1: rackswarm.consensus.v1.AcceptorStateFile
-	(*PollRequest)(nil),                  // 2: rackswarm.consensus.v1.PollRequest
-	(*Status)(nil),                       // 3: rackswarm.consensus.v1.Status
-	(*Message)(nil),                      // 4: rackswarm.consensus.v1.Message
-	(*Snapshot)(nil),                     // 5: rackswarm.consensus.v1.Snapshot
-	nil,                                  // 6: rackswarm.consensus.v1.Snapshot.VoterIdsEntry
-	(*recordpb.Position)(nil),            // 7: rackswarm.record.v1.Position
-	(*trackerpb.ControllerSnapshot)(nil), // 8: rackswarm.tracker.v1.ControllerSnapshot
+	(DiskState)(0),                       // 0: rackswarm.consensus.v1.DiskState
+	(*Voter)(nil),                        // 1: rackswarm.consensus.v1.Voter
+	(*VoterSet)(nil),                     // 2: rackswarm.consensus.v1.VoterSet
+	(*Configuration)(nil),                // 3: rackswarm.consensus.v1.Configuration
+	(*LogEnd)(nil),                       // 4: rackswarm.consensus.v1.LogEnd
+	(*Entry)(nil),                        // 5: rackswarm.consensus.v1.Entry
+	(*Snapshot)(nil),                     // 6: rackswarm.consensus.v1.Snapshot
+	(*Backup)(nil),                       // 7: rackswarm.consensus.v1.Backup
+	(*Identity)(nil),                     // 8: rackswarm.consensus.v1.Identity
+	(*PollRequest)(nil),                  // 9: rackswarm.consensus.v1.PollRequest
+	(*Status)(nil),                       // 10: rackswarm.consensus.v1.Status
+	(*Message)(nil),                      // 11: rackswarm.consensus.v1.Message
+	(*NewestRequest)(nil),                // 12: rackswarm.consensus.v1.NewestRequest
+	(*NewestResponse)(nil),               // 13: rackswarm.consensus.v1.NewestResponse
+	(*trackerpb.ControllerEntry)(nil),    // 14: rackswarm.tracker.v1.ControllerEntry
+	(*trackerpb.Membership)(nil),         // 15: rackswarm.tracker.v1.Membership
+	(*trackerpb.ControllerSnapshot)(nil), // 16: rackswarm.tracker.v1.ControllerSnapshot
+	(*recordpb.Position)(nil),            // 17: rackswarm.record.v1.Position
 }
 var file_internal_core_consensus_consensuspb_consensus_proto_depIdxs = []int32{
-	0, // 0: rackswarm.consensus.v1.AcceptorStateFile.acceptor_state:type_name -> rackswarm.consensus.v1.AcceptorState
-	7, // 1: rackswarm.consensus.v1.PollRequest.position:type_name -> rackswarm.record.v1.Position
-	0, // 2: rackswarm.consensus.v1.Status.acceptor_state:type_name -> rackswarm.consensus.v1.AcceptorState
-	7, // 3: rackswarm.consensus.v1.Status.position:type_name -> rackswarm.record.v1.Position
-	6, // 4: rackswarm.consensus.v1.Snapshot.voter_ids:type_name -> rackswarm.consensus.v1.Snapshot.VoterIdsEntry
-	8, // 5: rackswarm.consensus.v1.Snapshot.controller:type_name -> rackswarm.tracker.v1.ControllerSnapshot
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: rackswarm.consensus.v1.VoterSet.voters:type_name -> rackswarm.consensus.v1.Voter
+	1,  // 1: rackswarm.consensus.v1.Configuration.voters:type_name -> rackswarm.consensus.v1.Voter
+	2,  // 2: rackswarm.consensus.v1.Configuration.previous:type_name -> rackswarm.consensus.v1.VoterSet
+	1,  // 3: rackswarm.consensus.v1.Configuration.awaited:type_name -> rackswarm.consensus.v1.Voter
+	4,  // 4: rackswarm.consensus.v1.Configuration.examined:type_name -> rackswarm.consensus.v1.LogEnd
+	1,  // 5: rackswarm.consensus.v1.Entry.returned:type_name -> rackswarm.consensus.v1.Voter
+	14, // 6: rackswarm.consensus.v1.Entry.controller:type_name -> rackswarm.tracker.v1.ControllerEntry
+	15, // 7: rackswarm.consensus.v1.Entry.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 8: rackswarm.consensus.v1.Entry.examined:type_name -> rackswarm.consensus.v1.LogEnd
+	1,  // 9: rackswarm.consensus.v1.Entry.awaited:type_name -> rackswarm.consensus.v1.Voter
+	3,  // 10: rackswarm.consensus.v1.Snapshot.configuration:type_name -> rackswarm.consensus.v1.Configuration
+	16, // 11: rackswarm.consensus.v1.Snapshot.controller:type_name -> rackswarm.tracker.v1.ControllerSnapshot
+	15, // 12: rackswarm.consensus.v1.Snapshot.membership:type_name -> rackswarm.tracker.v1.Membership
+	0,  // 13: rackswarm.consensus.v1.Identity.disk_state:type_name -> rackswarm.consensus.v1.DiskState
+	17, // 14: rackswarm.consensus.v1.PollRequest.head_position:type_name -> rackswarm.record.v1.Position
+	8,  // 15: rackswarm.consensus.v1.Status.identity:type_name -> rackswarm.consensus.v1.Identity
+	17, // 16: rackswarm.consensus.v1.Status.head_position:type_name -> rackswarm.record.v1.Position
+	3,  // 17: rackswarm.consensus.v1.Status.configuration:type_name -> rackswarm.consensus.v1.Configuration
+	1,  // 18: rackswarm.consensus.v1.Status.members:type_name -> rackswarm.consensus.v1.Voter
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_consensus_consensuspb_consensus_proto_init() }
@@ -654,13 +1365,14 @@ func file_internal_core_consensus_consensuspb_consensus_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_core_consensus_consensuspb_consensus_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_core_consensus_consensuspb_consensus_proto_goTypes,
 		DependencyIndexes: file_internal_core_consensus_consensuspb_consensus_proto_depIdxs,
+		EnumInfos:         file_internal_core_consensus_consensuspb_consensus_proto_enumTypes,
 		MessageInfos:      file_internal_core_consensus_consensuspb_consensus_proto_msgTypes,
 	}.Build()
 	File_internal_core_consensus_consensuspb_consensus_proto = out.File

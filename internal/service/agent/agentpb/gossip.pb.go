@@ -33,14 +33,8 @@ type GossipRequest struct {
 	NeedsMembers bool `protobuf:"varint,3,opt,name=needs_members,json=needsMembers,proto3" json:"needs_members,omitempty"`
 	// The caller's trackers, from its flags and its record.
 	TrackerAddresses []string `protobuf:"bytes,4,rep,name=tracker_addresses,json=trackerAddresses,proto3" json:"tracker_addresses,omitempty"`
-	// While the caller catches up: the time since it started. Also set while it checks whether it is isolated.
-	MaxAnswerAgeMilliseconds int64 `protobuf:"varint,5,opt,name=max_answer_age_milliseconds,json=maxAnswerAgeMilliseconds,proto3" json:"max_answer_age_milliseconds,omitempty"`
 	// While the caller has no tracker: the digest of its member list.
 	MembersDigest *uint64 `protobuf:"fixed64,70,opt,name=members_digest,json=membersDigest,proto3,oneof" json:"members_digest,omitempty"`
-	// Asks the peer to collect answers for the caller's next request, since it may reach nodes that the caller does not.
-	NeedsMoreAnswers bool `protobuf:"varint,6,opt,name=needs_more_answers,json=needsMoreAnswers,proto3" json:"needs_more_answers,omitempty"`
-	// With needs_more_answers: how many times in sequence that request may be forwarded.
-	ForwardLimit  uint32 `protobuf:"varint,7,opt,name=forward_limit,json=forwardLimit,proto3" json:"forward_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,30 +97,9 @@ func (x *GossipRequest) GetTrackerAddresses() []string {
 	return nil
 }
 
-func (x *GossipRequest) GetMaxAnswerAgeMilliseconds() int64 {
-	if x != nil {
-		return x.MaxAnswerAgeMilliseconds
-	}
-	return 0
-}
-
 func (x *GossipRequest) GetMembersDigest() uint64 {
 	if x != nil && x.MembersDigest != nil {
 		return *x.MembersDigest
-	}
-	return 0
-}
-
-func (x *GossipRequest) GetNeedsMoreAnswers() bool {
-	if x != nil {
-		return x.NeedsMoreAnswers
-	}
-	return false
-}
-
-func (x *GossipRequest) GetForwardLimit() uint32 {
-	if x != nil {
-		return x.ForwardLimit
 	}
 	return 0
 }
@@ -136,29 +109,15 @@ type GossipResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// DSSE envelope of the peer's newest record; empty if it is the one in the request. After a patch, it is a patch against that.
 	Envelope []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	// The peer has caught up since its process started.
-	IsCaughtUp bool `protobuf:"varint,2,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// Set if the request has needs_members, or a members_digest that differs from that of a peer with a tracker.
 	Members  []*trackerpb.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Topology *trackerpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The peer's name, since another node may have taken over its address.
 	NodeName string `protobuf:"bytes,5,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	// The peer started without a record, and none has been confirmed since. It may have lost one that it had stored.
-	HasLostDisk bool `protobuf:"varint,7,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
-	// The nodes with intact disks whose records the peer includes, from answers within max_answer_age_milliseconds.
-	Answers []*Answer `protobuf:"bytes,8,rep,name=answers,proto3" json:"answers,omitempty"`
-	// The nodes that the peer has known while none had a record. If those are most of the fleet, its empty disk was new.
-	EmptyNodeCount uint32 `protobuf:"varint,9,opt,name=empty_node_count,json=emptyNodeCount,proto3" json:"empty_node_count,omitempty"`
 	// The request has a patch, and the peer its base. Otherwise the caller of such a request reads only newest_digest, and calls again.
 	HasAppliedPatch bool `protobuf:"varint,60,opt,name=has_applied_patch,json=hasAppliedPatch,proto3" json:"has_applied_patch,omitempty"`
 	// Of the peer's newest record, if it lacks the base of a patch.
-	NewestDigest []byte `protobuf:"bytes,61,opt,name=newest_digest,json=newestDigest,proto3" json:"newest_digest,omitempty"`
-	// No working tracker group has confirmed the peer's process, so the trackers may still take it for departed.
-	LacksGroupConfirmation bool `protobuf:"varint,62,opt,name=lacks_group_confirmation,json=lacksGroupConfirmation,proto3" json:"lacks_group_confirmation,omitempty"`
-	// From an origin, if the request has max_answer_age_milliseconds: the origins that it knows, and that are no voters of its record.
-	JoinedOrigins []*trackerpb.Member `protobuf:"bytes,64,rep,name=joined_origins,json=joinedOrigins,proto3" json:"joined_origins,omitempty"`
-	// If the request has max_answer_age_milliseconds, and the voters are only origins: those of them that the peer knows.
-	Voters        []*trackerpb.Member `protobuf:"bytes,65,rep,name=voters,proto3" json:"voters,omitempty"`
+	NewestDigest  []byte `protobuf:"bytes,61,opt,name=newest_digest,json=newestDigest,proto3" json:"newest_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,13 +159,6 @@ func (x *GossipResponse) GetEnvelope() []byte {
 	return nil
 }
 
-func (x *GossipResponse) GetIsCaughtUp() bool {
-	if x != nil {
-		return x.IsCaughtUp
-	}
-	return false
-}
-
 func (x *GossipResponse) GetMembers() []*trackerpb.Member {
 	if x != nil {
 		return x.Members
@@ -228,27 +180,6 @@ func (x *GossipResponse) GetNodeName() string {
 	return ""
 }
 
-func (x *GossipResponse) GetHasLostDisk() bool {
-	if x != nil {
-		return x.HasLostDisk
-	}
-	return false
-}
-
-func (x *GossipResponse) GetAnswers() []*Answer {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
-}
-
-func (x *GossipResponse) GetEmptyNodeCount() uint32 {
-	if x != nil {
-		return x.EmptyNodeCount
-	}
-	return 0
-}
-
 func (x *GossipResponse) GetHasAppliedPatch() bool {
 	if x != nil {
 		return x.HasAppliedPatch
@@ -263,125 +194,25 @@ func (x *GossipResponse) GetNewestDigest() []byte {
 	return nil
 }
 
-func (x *GossipResponse) GetLacksGroupConfirmation() bool {
-	if x != nil {
-		return x.LacksGroupConfirmation
-	}
-	return false
-}
-
-func (x *GossipResponse) GetJoinedOrigins() []*trackerpb.Member {
-	if x != nil {
-		return x.JoinedOrigins
-	}
-	return nil
-}
-
-func (x *GossipResponse) GetVoters() []*trackerpb.Member {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
-// Answer says when the records of a node were merged.
-type Answer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// XXH64 of the node's name.
-	NameHash uint64 `protobuf:"fixed64,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
-	// An upper bound.
-	AgeMilliseconds int64 `protobuf:"varint,2,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
-	// At that time, the node answered with is_caught_up and without lacks_group_confirmation.
-	IsContinuous  bool `protobuf:"varint,3,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Answer) Reset() {
-	*x = Answer{}
-	mi := &file_internal_service_agent_agentpb_gossip_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Answer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Answer) ProtoMessage() {}
-
-func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_agent_agentpb_gossip_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
-func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_service_agent_agentpb_gossip_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Answer) GetNameHash() uint64 {
-	if x != nil {
-		return x.NameHash
-	}
-	return 0
-}
-
-func (x *Answer) GetAgeMilliseconds() int64 {
-	if x != nil {
-		return x.AgeMilliseconds
-	}
-	return 0
-}
-
-func (x *Answer) GetIsContinuous() bool {
-	if x != nil {
-		return x.IsContinuous
-	}
-	return false
-}
-
 var File_internal_service_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\xe8\x02\n" +
+	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\xd6\x01\n" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
 	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\x12+\n" +
-	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12=\n" +
-	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\x12*\n" +
-	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01\x12,\n" +
-	"\x12needs_more_answers\x18\x06 \x01(\bR\x10needsMoreAnswers\x12#\n" +
-	"\rforward_limit\x18\a \x01(\rR\fforwardLimitB\x11\n" +
-	"\x0f_members_digest\"\xf6\x04\n" +
+	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12*\n" +
+	"\x0emembers_digest\x18F \x01(\x06H\x00R\rmembersDigest\x88\x01\x01B\x11\n" +
+	"\x0f_members_digest\"\x8e\x02\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
-	"\fis_caught_up\x18\x02 \x01(\bR\n" +
-	"isCaughtUp\x126\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\amembers\x18\x03 \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\amembers\x12:\n" +
 	"\btopology\x18\x04 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12\x1b\n" +
-	"\tnode_name\x18\x05 \x01(\tR\bnodeName\x12\"\n" +
-	"\rhas_lost_disk\x18\a \x01(\bR\vhasLostDisk\x125\n" +
-	"\aanswers\x18\b \x03(\v2\x1b.rackswarm.gossip.v1.AnswerR\aanswers\x12(\n" +
-	"\x10empty_node_count\x18\t \x01(\rR\x0eemptyNodeCount\x12*\n" +
+	"\tnode_name\x18\x05 \x01(\tR\bnodeName\x12*\n" +
 	"\x11has_applied_patch\x18< \x01(\bR\x0fhasAppliedPatch\x12#\n" +
-	"\rnewest_digest\x18= \x01(\fR\fnewestDigest\x128\n" +
-	"\x18lacks_group_confirmation\x18> \x01(\bR\x16lacksGroupConfirmation\x12C\n" +
-	"\x0ejoined_origins\x18@ \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\rjoinedOrigins\x124\n" +
-	"\x06voters\x18A \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\x06votersJ\x04\b\x06\x10\aJ\x04\b?\x10@\"u\n" +
-	"\x06Answer\x12\x1b\n" +
-	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12)\n" +
-	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMilliseconds\x12#\n" +
-	"\ris_continuous\x18\x03 \x01(\bR\fisContinuousB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
+	"\rnewest_digest\x18= \x01(\fR\fnewestDigestB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
 
 var (
 	file_internal_service_agent_agentpb_gossip_proto_rawDescOnce sync.Once
@@ -395,25 +226,21 @@ func file_internal_service_agent_agentpb_gossip_proto_rawDescGZIP() []byte {
 	return file_internal_service_agent_agentpb_gossip_proto_rawDescData
 }
 
-var file_internal_service_agent_agentpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_service_agent_agentpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_service_agent_agentpb_gossip_proto_goTypes = []any{
 	(*GossipRequest)(nil),      // 0: rackswarm.gossip.v1.GossipRequest
 	(*GossipResponse)(nil),     // 1: rackswarm.gossip.v1.GossipResponse
-	(*Answer)(nil),             // 2: rackswarm.gossip.v1.Answer
-	(*trackerpb.Member)(nil),   // 3: rackswarm.tracker.v1.Member
-	(*trackerpb.Topology)(nil), // 4: rackswarm.tracker.v1.Topology
+	(*trackerpb.Member)(nil),   // 2: rackswarm.tracker.v1.Member
+	(*trackerpb.Topology)(nil), // 3: rackswarm.tracker.v1.Topology
 }
 var file_internal_service_agent_agentpb_gossip_proto_depIdxs = []int32{
-	3, // 0: rackswarm.gossip.v1.GossipResponse.members:type_name -> rackswarm.tracker.v1.Member
-	4, // 1: rackswarm.gossip.v1.GossipResponse.topology:type_name -> rackswarm.tracker.v1.Topology
-	2, // 2: rackswarm.gossip.v1.GossipResponse.answers:type_name -> rackswarm.gossip.v1.Answer
-	3, // 3: rackswarm.gossip.v1.GossipResponse.joined_origins:type_name -> rackswarm.tracker.v1.Member
-	3, // 4: rackswarm.gossip.v1.GossipResponse.voters:type_name -> rackswarm.tracker.v1.Member
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: rackswarm.gossip.v1.GossipResponse.members:type_name -> rackswarm.tracker.v1.Member
+	3, // 1: rackswarm.gossip.v1.GossipResponse.topology:type_name -> rackswarm.tracker.v1.Topology
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_agent_agentpb_gossip_proto_init() }
@@ -428,7 +255,7 @@ func file_internal_service_agent_agentpb_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_agent_agentpb_gossip_proto_rawDesc), len(file_internal_service_agent_agentpb_gossip_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
