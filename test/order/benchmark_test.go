@@ -8,12 +8,13 @@ import (
 	"time"
 )
 
-// startDistantFleet returns three sites that are 80 ms apart.
-func startDistantFleet(b *testing.B) *fleet {
+// runAtEachDistance passes to run a fleet of three trackers on one host, and one whose three sites are 80 ms apart.
+func runAtEachDistance(b *testing.B, run func(*testing.B, *fleet)) {
 	b.Helper()
-	plan := threeSites
-	plan.roundTrip = 80 * time.Millisecond
-	return startFleet(b, plan)
+	distant := threeSites
+	distant.roundTrip = 80 * time.Millisecond
+	b.Run("local", func(b *testing.B) { run(b, startFleet(b, threeTrackers)) })
+	b.Run("distant", func(b *testing.B) { run(b, startFleet(b, distant)) })
 }
 
 // timeCommand includes the start of the process and its connections.
@@ -32,8 +33,10 @@ func reportDurations(b *testing.B, name string, durations []time.Duration) {
 }
 
 // BenchmarkCommit times commands beside the leader and beside a follower. Run it with -benchtime 20x.
-func BenchmarkCommit(b *testing.B) {
-	f := startDistantFleet(b)
+func BenchmarkCommit(b *testing.B) { runAtEachDistance(b, timeCommits) }
+
+func timeCommits(b *testing.B, f *fleet) {
+	b.Helper()
 	f.publish(0, "v2", "--wait").RequireSuccess(b)
 	leader, durations := f.waitForMembers(f.trackers...), map[string][]time.Duration{}
 	for index := 0; b.Loop(); index++ {
@@ -49,8 +52,11 @@ func BenchmarkCommit(b *testing.B) {
 }
 
 // BenchmarkFailover times a command that starts when the leader is killed, or falls silent. Run it with -benchtime 10x.
-func BenchmarkFailover(b *testing.B) {
-	f, durations := startDistantFleet(b), map[string][]time.Duration{}
+func BenchmarkFailover(b *testing.B) { runAtEachDistance(b, timeFailovers) }
+
+func timeFailovers(b *testing.B, f *fleet) {
+	b.Helper()
+	durations := map[string][]time.Duration{}
 	for index := 0; b.Loop(); index++ {
 		for offset, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 			leader := f.waitForMembers(f.trackers...)
