@@ -8,7 +8,7 @@ import (
 
 func TestDryRunCountsNoReusedPieceAsFreeSpace(t *testing.T) {
 	t.Parallel()
-	fleet := startFleetWithFullOrigin(t, largeSize/4)
+	fleet := startFleetWithFullOrigin(t, 3*largeSize/8)
 	planRelease := func(newBytes int, args ...string) string {
 		source := WriteRelease(t, 1, largeSize)
 		CopyTree(t, WriteFiles(t, map[string][]byte{"language.dat": GenerateBytes(9, newBytes)}), source+"/new")
@@ -21,7 +21,7 @@ func TestDryRunCountsNoReusedPieceAsFreeSpace(t *testing.T) {
 
 func TestDryRunTakesNoOtherOriginForAServersCopy(t *testing.T) {
 	t.Parallel()
-	fleet := startFleetWithFullOrigin(t, largeSize/4)
+	fleet := startFleetWithFullOrigin(t, 3*largeSize/8)
 	fleet.StartOrigin("ams")
 	waitForHolders(t, fleet, 2, "v1", "v2", "v3")
 	source := WriteRelease(t, 1, largeSize)

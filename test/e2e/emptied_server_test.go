@@ -33,12 +33,13 @@ func TestEmptiedCanaryNamesTheNodeThatMayHoldItsRelease(t *testing.T) {
 	fleet.MustRun("publish", WriteRelease(t, 3, smallSize), "--name", "v3", "--stage", "--wait")
 	waitForStoredCount(t, fleet.Agents[2], 2)
 	fleet.Agents[1].Stop()
+	fleet.Origins[0].Stop()
+	fleet.waitUntilVoting(fleet.Agents[2])
+	fleet.Agents[0].Stop()
 	for _, node := range []*Node{fleet.Origins[0], fleet.Agents[0]} {
-		node.Stop()
 		node.EraseDataDirectory()
+		node.Start()
 	}
-	fleet.Origins[0].Start()
-	fleet.Agents[0].Start()
 	fleet.waitForNodeReason(fleet.Agents[0], `canary release "v2", which node agent-2 may hold`)
 }
 

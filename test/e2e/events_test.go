@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -113,7 +114,7 @@ func TestEventsListRolloutsAndTheGapAfterTheLossOfEveryLog(t *testing.T) {
 	nodes := slices.Concat(fleet.Trackers, fleet.Origins, fleet.Agents)
 	for _, node := range nodes {
 		node.Kill()
-		RemoveTree(t, filepath.Join(node.DataDirectory, "state", "log"))
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "state", "log")))
 	}
 	fleet.Trackers[0].EraseDataDirectory()
 	for _, node := range nodes {

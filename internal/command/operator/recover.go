@@ -149,7 +149,7 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 		return nil, fmt.Errorf("%w; list only trackers that reach each other", err)
 	}
 	options.newest = found.newest
-	options.hasEmptiedMember = slices.ContainsFunc(found.answered, func(tracker *trackerclient.DiscoveredTracker) bool {
+	options.hasEmptiedMember = found.newest == nil || slices.ContainsFunc(found.answered, func(tracker *trackerclient.DiscoveredTracker) bool {
 		return tracker.IsEmptiedMember && !tracker.HasDiskError
 	})
 	return o.signRecovery(ctx, addresses, selected, heads, options)

@@ -156,12 +156,12 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 	if err := t.checkKeyIsCurrent(parent, submitted); err != nil {
 		return nil, newUnavailableError(err)
 	}
-	if err := t.checkRecoveryBase(ctx, parent, submitted); err != nil {
-		return nil, newUnavailableError(err)
-	}
 	source, err := t.buildSource(parent, submitted, request.GetBackup())
 	if err != nil {
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
+	}
+	if err := t.checkRecoveryBase(ctx, parent, submitted, source); err != nil {
+		return nil, newUnavailableError(err)
 	}
 	forks := t.ledger.ListForks()
 	groupContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)

@@ -37,7 +37,7 @@ func (t *Tracker) findCommitted(ctx context.Context, claimed *record.Record) (*r
 }
 
 // checkRecoveryBase returns an error if submitted is a recovery that is authorized only as a child of parent, and not of a committed record.
-func (t *Tracker) checkRecoveryBase(ctx context.Context, parent, submitted *record.Record) error {
+func (t *Tracker) checkRecoveryBase(ctx context.Context, parent, submitted *record.Record, source *consensus.Source) error {
 	newest := t.ledger.GetNewest()
 	if submitted.State.Action != record.ActionRecoverGroup || newest.Includes(submitted) || !submitted.Includes(newest) {
 		return nil // The ledger determines the outcome.
@@ -64,6 +64,9 @@ func (t *Tracker) checkRecoveryBase(ctx context.Context, parent, submitted *reco
 		return nil
 	case len(heads) > 0:
 		return checkBase(heads[0])
+	case source != nil && source.Backup != nil && submitted.Includes(source.Backup.Head):
+		isEmptiedMember = true // The backup may predate a rotation.
+		return checkBase(source.Backup.Head)
 	default:
 		return fmt.Errorf("no node or tracker that this tracker reaches holds a record that %s continues", submitted.Describe())
 	}
