@@ -118,7 +118,7 @@ func TestRestartedHolderSuppliesEmptyPeersWithoutTracker(t *testing.T) {
 	fleet := newHostFleet(t, 3)
 	fleet.startNodes("127.0.0.1")
 	source := fleet.rollOut()
-	for _, node := range slices.Concat(fleet.Agents, fleet.Origins, fleet.Trackers) {
+	for _, node := range slices.Concat(fleet.Trackers, fleet.Agents, fleet.Origins) { // The first server stays a voter.
 		node.Stop()
 	}
 

@@ -148,14 +148,16 @@ func TestPullSaysThatATrackerWithoutAMajorityMayLackTheRelease(t *testing.T) {
 	t.Parallel()
 	fleet := NewFleet(t)
 	fleet.StartTracker()
-	stopped := fleet.StartTracker()
+	stopped := []*Node{fleet.StartTracker(), fleet.StartTracker()}
 	fleet.StartOrigin("ams")
 	fleet.WaitUntilRegistered()
 	for _, tracker := range fleet.Trackers {
 		tracker.WaitForStderr("tracker started")
 	}
 	publishSequence(t, fleet, 1, 1, smallSize)
-	stopped.Stop()
+	for _, tracker := range stopped {
+		tracker.Stop()
+	}
 	WaitUntil(t, "the other tracker knows that it cannot commit", func() bool { return strings.Contains(fleet.Run("releases").Stderr, "may be stale") })
 	fleet.Run("pull", "v2", "--output-dir", t.TempDir()).RequireFailure(t, 1, "may be stale")
 }
