@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,12 +67,11 @@ func checkFixture(t *testing.T, archive string) {
 	agent.RequireActive(WriteRelease(t, 2, fixtureReleaseSize))
 	fleet.MustRun("rollback", "v1", "--wait")
 	agent.RequireActive(first)
-	if strings.HasSuffix(archive, "v1.tar.gz") { // It has no origin among its voters yet.
-		fleet.startSpareVoter()
-	}
+	spare := fleet.startSpareVoter()
 	agent.Stop()
 
-	fleet.StartOrigin("ams")
+	fleet.waitUntilVoting(fleet.StartOrigin("ams"))
+	spare.Stop()
 	newAgent := fleet.StartAgent("ams", "r2")
 	fleet.WaitUntilServers("has activated v1", func(server ServerStatus) bool { return server.ActiveRelease == "v1" })
 	newAgent.RequireActive(first)

@@ -247,11 +247,13 @@ func TestRestartedServerEncodesDeltasWithoutOrigin(t *testing.T) {
 func TestOriginWithoutBasePublishesPlain(t *testing.T) {
 	f := startDeltaFleet(t, "r1")
 	f.Agents[0].Stop()
-	f.startSpareVoter()
+	spare := f.startSpareVoter()
 	f.Origins[0].Stop()
 	f.Origins[0].EraseDataDirectory()
 	f.Origins[0].Start()
 	require.Contains(t, f.MustRun("publish", f.successor, "--name", "v2", "--copies", "1").Stderr, "Sending no deltas")
 	f.Agents[0].Start()
+	f.waitUntilVoting(f.Origins[0])
+	spare.Stop()
 	f.requireCleanRollout("v2", f.successor)
 }

@@ -155,13 +155,14 @@ func requireReadinessWithoutFirstRelease(t *testing.T, fleet *Fleet, erasedPath 
 	})
 }
 
-// startSpareVoter starts a server of another channel, and returns once it has filled a vacancy in the tracker group.
-func (f *Fleet) startSpareVoter() {
+// startSpareVoter starts an ephemeral server of another channel, and returns once it has filled a vacancy in the tracker group.
+func (f *Fleet) startSpareVoter() *Node {
 	spare := &Node{Name: "spare", tb: f.tb}
-	spare.Args = append(f.listTrackerArgs(), "--node-name", spare.Name, "--site", "ams", "--rack", "spare", "--channel", "spare")
+	spare.Args = append(f.listTrackerArgs(), "--node-name", spare.Name, "--site", "ams", "--rack", "spare", "--channel", "spare", "--ephemeral")
 	spare.Args = append([]string{"agent", "--listen", ReserveAddress(f.tb), "--data-dir", filepath.Join(f.directory, spare.Name), "--credentials", f.NodeCredentials}, spare.Args...)
 	spare.Start()
 	f.waitUntilVoting(spare)
+	return spare
 }
 
 func (f *Fleet) waitUntilVoting(node *Node) {
