@@ -32,11 +32,13 @@ The cost, with several origins only: the connection waits for the listing, and t
 | No scheduler: the pulls of a rack split the pieces by a hash | It is a third download path again, with its own windows and failure handling. |
 | **The pulls form a fleet of their own** | The node and the scheduler run unchanged. Holders are listed as origins, so each piece leaves them about once, and an adapter turns their `Have` into reports. Nodes gained no code and downloaders no right. |
 
-Only the last was built. Its costs: pulls share no window with a rollout, so caps apply to each separately, as before; a pull with `--rack` listens on a port; and one downloader can slow another's pull.
+Only the last was built. Its costs: pulls share no window with a rollout, so caps apply to each separately, as before; a pull with `--rack` listens on a port; holders in other sites count as origins, which send a rack whatever it has room for, so two racks brought 1.05 to 1.9 copies over a site link; and one downloader can slow another's pull.
 
 Wrong at first:
 
 - A guest dropped every message to a peer that its fleet did not list. The last pull to start subscribed before its neighbors had heard of it, and got no answer. It then imported a second copy: 1.2 to 1.9 copies in five of eight runs. After the fix six of six had at most 1.03 copies.
+- The fleet of a pull has one site, and the links from one site share their base delay. A holder at 100 ms then seemed to have a queue of 100 ms for the first 6 s: 1.7 to 1.9, beside 1.4 for agents that start at the same time. With a base delay for each rack, 1.32.
+- Pulls that cannot reach each other took 17.6 for 8 copies a rack, since one holder rack sent them all. With the site's origin as a source from the start, 9.0.
 - An election takes 450 ms or more, a tenth of the 50 MB case. A guest that is alone in the list leads at once, and the tracker orders the joins, so the others find a scheduler.
 
 ## Nodes that only dial out
@@ -71,6 +73,7 @@ A holding carries the pieces that a node skips, and a priority. Simulated, with 
 | Test | Change |
 |---|---|
 | `TestDownloaderCannotSendSchedulingMessagesAsAMember`, `TestDownloaderGetsPiecesAndViewerDoesNot` | A downloader that gives a node's name is refused, where it was renamed. |
+| `TestSourcesWidenWithEachStall` | With `--rack`, the site's origin is a source from the start. |
 | `TestSourceThatTheTrackersHaveLostStaysUntilAStallAndKeepsItsCap` | It reads the cap from the scheduler's limits. |
 | The upload's `receiver_test.go`, `encoding_test.go`, `TestWrongBytesAreRefused`, `TestBusyHostIsNoSlowLink` | The same cases on a link. Those of earlier origins, and of pieces inside TLS, went with that code. |
 | `TestPieceThatIsCutShortIsNoRefusal` | It cuts a draft short, since no piece travels on that connection. |

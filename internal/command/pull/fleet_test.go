@@ -26,7 +26,7 @@ func TestSourcesAreBoundedAtEachDistanceAndGrowWithStalls(t *testing.T) {
 	for index := range 400 {
 		sources = append(sources, newMember(fmt.Sprint("server-", index), "ams", fmt.Sprint("r", index%20)))
 	}
-	origin, location := newMember("origin", "ams", ""), topology.Location{Site: "ams", Rack: "other"}
+	origin, location := newMember("origin", "ams", ""), topology.Location{Site: "ams"}
 	origin.IsOrigin = true
 	selected := limitSources(append(sources, origin), location, "seed", 0)
 	require.Len(t, selected, maxSourceRackCount*maxRackSourceCount+1)

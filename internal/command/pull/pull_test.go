@@ -35,9 +35,9 @@ func TestSourcesWidenWithEachStall(t *testing.T) {
 		nodes = append(nodes, fleetstatus.NodeStatus{Member: member, IsReachable: true, Report: report})
 	}
 	limits := record.Limits{RackIngressBitsPerSecond: 200, SiteLinkBitsPerSecond: 100}
-	for stallCount, expectedCap := range []int64{0, 200, 200, 100} {
+	for stallCount, expectedCap := range []int64{0, 200, 100} {
 		sources := selectSources(nodes, digest, location, stallCount)
-		require.Equal(t, members[:stallCount+1], sources)
+		require.Equal(t, members[:[]int{1, 3, 4}[stallCount]], sources)
 		require.Equal(t, expectedCap, findLowestCap(limits, sources, location))
 	}
 }

@@ -11,15 +11,15 @@ import (
 	"rackswarm/internal/service/replica"
 )
 
-// computeDistance orders the holders for a machine at location: its rack, its site, and the rest. Origins follow
-// the servers at the same distance, since rollouts need them.
+// computeDistance orders the holders for a machine at location: its rack, its site, and the rest. Origins follow the servers
+// at the same distance, since rollouts need them. That of the own site does not if the pull has a rack, since such pulls share a copy.
 func computeDistance(location topology.Location, holder topology.Member) (distance int) {
 	for _, isFarther := range []bool{holder.Location != location || location.IsCore(), holder.Site != location.Site} {
 		if isFarther {
 			distance += 2
 		}
 	}
-	if holder.IsOrigin {
+	if holder.IsOrigin && (location.IsCore() || holder.Site != location.Site) {
 		distance++
 	}
 	return distance

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -139,6 +140,9 @@ func (e *Exchange) ensureDownloader(key linkKey) *downloader {
 // ensureSite returns the measurements that peer shares with the others in its site.
 func (e *Exchange) ensureSite(peer string) *flowcontrol.Site {
 	member, _ := e.fleet.FindMember(peer)
+	if e.config.IsGuest { // The one site of its fleet spans paths of any length.
+		member.Site = cmp.Or(member.Rack, member.Name)
+	}
 	if e.sites[member.Site] == nil {
 		e.sites[member.Site] = new(flowcontrol.Site)
 	}
