@@ -75,7 +75,11 @@ func TestReleaseThatDegradesDuringTheBakeStopsAtItsStepAndRollsBack(t *testing.T
 	f.waitForChannel("status names the release that was rolled back", func(channel *fleetstatus.Channel) bool {
 		return channel.ActiveRelease == "v1" && channel.RolledBackRelease == "v2"
 	})
-	f.Run(args...).RequireFailure(t, 1, "step 2 of 4", wrongPrefix+"v2", `rolled back to release "v1"`)
+	result := f.Run(args...)
+	result.RequireFailure(t, 1, "step 2 of 4", "health check", `rolled back to release "v1"`)
+	// Viewers read the cause that the trackers store, so only the agent's log has the output of the check.
+	require.NotContains(t, result.Stderr, wrongPrefix+"v2")
+	require.True(t, slices.ContainsFunc(f.Agents, func(agent *e2e.Node) bool { return strings.Contains(agent.ReadStderr(), wrongPrefix+"v2") }))
 
 	f.requireServing("v1")
 	f.requireNoFailedRequest()
