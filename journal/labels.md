@@ -79,7 +79,7 @@ With pods in two sites, the other site imported only from the pods, whose spine 
 ## Not solved
 
 - A spine or a chain without delay whose routers are hidden. That needs concurrent trains.
-- A whole rack with a wrong site label keeps that site (1.23 in one generated network).
-- In a fleet of more than 256 members, the surveyor does not dial back, so a site that only dials out keeps its labels.
+- A whole rack with a wrong site label is moved only if the routers are visible.
+- The survey does not dial back, so a site that admits no connection keeps its labels, unless the surveyor is in it.
 
 No test was replaced.

@@ -35,6 +35,7 @@ type mockNetwork struct {
 	hidesRouters  bool
 	siteRoundTrip time.Duration
 	uplinkRate    float64
+	roundDuration time.Duration
 	// distortResult, if not nil, adds noise to a result.
 	distortResult func(*Result)
 
@@ -137,6 +138,9 @@ func (n *mockNetwork) runSurvey(tb testing.TB, duration time.Duration) {
 		}
 		for _, probe := range plan.Probes {
 			n.survey.AddResult(n.now, probe, n.runProbe(byName[probe.From.Name], byName[probe.To.Name], probe.HasTrain))
+		}
+		if n.now = n.now.Add(n.roundDuration); plan.Locations != nil && n.now.After(end) {
+			return
 		}
 		if len(plan.Probes) == 0 {
 			if plan.DueAt.IsZero() || plan.DueAt.After(end) {

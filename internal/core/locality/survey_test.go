@@ -175,6 +175,36 @@ func TestMislabeledServerJoinsTheOnlyRackOfItsSite(t *testing.T) {
 	})
 }
 
+func TestWholeRackWithAWrongSiteIsMoved(t *testing.T) {
+	for rackIndex := range 9 {
+		n := newNetwork(3, 1, 3, 4)
+		n.siteRoundTrip = 20 * time.Millisecond
+		for _, current := range n.hosts[4*rackIndex:][:4] {
+			current.Location = topology.Location{Site: fmt.Sprint("s", (current.site+1)%3), Rack: "misplaced"}
+		}
+		n.runSurvey(t, 0)
+		n.requireRealRacks(t, "rack %d", rackIndex)
+		require.Len(t, n.listPlacedNames(), 4)
+	}
+}
+
+func TestNoResultWaitsForARetry(t *testing.T) {
+	n := newNetwork(1, 1, 3, 6).relabelRacks(getZone)
+	n.hosts[8].isDown, n.roundDuration = true, time.Hour
+	n.runSurvey(t, 0)
+	n.requireRealRacks(t)
+}
+
+func TestLargeCloudWithSlowPortsNeedsFewTrains(t *testing.T) {
+	n := newNetwork(1, 1, 1, 10_000)
+	for index, current := range n.hosts {
+		current.portRate = []float64{portRate, portRate, portRate / 10, portRate / 10, portRate / 10}[index%5]
+	}
+	n.runSurvey(t, time.Hour)
+	require.Empty(t, n.listPlacedNames())
+	require.Less(t, n.trainCount, 4*len(n.hosts))
+}
+
 func TestPodsAreFoundByHopCount(t *testing.T) {
 	for name, getRack := range map[string]func(*host) string{"rack labels": func(current *host) string { return current.Rack }, "one label": getZone} {
 		t.Run(name, func(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// probeProtocol has no messages. The acceptor sends its ttlPair.
+	// probeProtocol has no messages. The acceptor sends one byte, the TTL with which the SYN arrived.
 	// The dialer may then send chunks; the last has a first byte of 1, and the acceptor answers it with one byte.
 	probeProtocol = "rackswarm-survey/1"
 	// probeTimeout bounds a probe with its train, at both ends.
@@ -40,13 +40,13 @@ func measurePath(ctx context.Context, dialer *transport.Dialer, address string, 
 		return result, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	var peerTTLs ttlPair
-	if _, err := io.ReadFull(conn, peerTTLs[:]); err != nil {
-		return result, fmt.Errorf("read the TTLs from %s: %w", address, err)
+	receivedTTL, err := conn.ReadByte()
+	if err != nil {
+		return result, fmt.Errorf("read the TTL from %s: %w", address, err)
 	}
-	// The peer has sent the SYN if it has dialed back.
-	ownTTLs := readTTLs(conn)
-	result.HopCount = max(countHops(ownTTLs, peerTTLs), countHops(peerTTLs, ownTTLs))
+	if receivedTTL > 1 { // A kernel that does not record the TTL returns the default of 1.
+		result.HopCount = max(readSentTTL(conn)-int(receivedTTL), 0)
+	}
 	result.RoundTrip = time.Duration(readTCPInfo(conn).Min_rtt) * time.Microsecond
 	if hasTrain {
 		if result.Train, err = sendTrain(conn); err != nil {
@@ -86,8 +86,8 @@ func sendTrain(conn *transport.Conn) (locality.Train, error) {
 
 // serveProbe is the acceptor's side of probeProtocol.
 func serveProbe(_ context.Context, conn *transport.Conn) {
-	ownTTLs := readTTLs(conn)
-	_, err := conn.Write(ownTTLs[:])
+	// Linux keeps the TTL of an accepted connection's SYN in the multicast option, for IP_PKTOPTIONS.
+	_, err := conn.Write([]byte{byte(readIPOption(conn, unix.IP_MULTICAST_TTL, unix.IPV6_MULTICAST_HOPS))})
 	if errors.Join(err, conn.SetDeadline(time.Now().Add(probeTimeout))) != nil {
 		return
 	}
@@ -103,20 +103,8 @@ func serveProbe(_ context.Context, conn *transport.Conn) {
 	}
 }
 
-// A ttlPair is the TTL with which one end sends, and that with which it has received the SYN, or 1 if it has not.
-type ttlPair [2]byte
-
-// readTTLs uses the multicast option, in which Linux keeps the TTL of an accepted connection's SYN for IP_PKTOPTIONS.
-func readTTLs(conn *transport.Conn) ttlPair {
-	return ttlPair{byte(readIPOption(conn, unix.IP_TTL, unix.IPV6_UNICAST_HOPS)), byte(readIPOption(conn, unix.IP_MULTICAST_TTL, unix.IPV6_MULTICAST_HOPS))}
-}
-
-// countHops returns the routers that the SYN of sender has crossed, or 0 if receiver has recorded none.
-func countHops(sender, receiver ttlPair) int {
-	if receiver[1] <= 1 {
-		return 0
-	}
-	return max(int(sender[0])-int(receiver[1]), 0)
+func readSentTTL(conn *transport.Conn) int {
+	return readIPOption(conn, unix.IP_TTL, unix.IPV6_UNICAST_HOPS)
 }
 
 // readIPOption returns the option for the IP version of conn's packets, or 0.

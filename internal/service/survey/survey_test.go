@@ -2,8 +2,8 @@ package survey
 
 import (
 	"context"
-	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -27,6 +27,7 @@ var measured = topology.Placement{Location: topology.Location{Site: "fra", Rack:
 // A testFleet is services on loopback addresses with one membership.
 type testFleet struct {
 	credentials *credentialstest.Fleet
+	host        string
 	mutex       sync.Mutex
 	members     []topology.Member
 	placements  chan topology.Placement
@@ -34,7 +35,7 @@ type testFleet struct {
 
 func newTestFleet(t *testing.T) *testFleet {
 	t.Helper()
-	return &testFleet{credentials: credentialstest.NewFleet(t), placements: make(chan topology.Placement, 16)}
+	return &testFleet{credentials: credentialstest.NewFleet(t), host: "127.0.0.1", placements: make(chan topology.Placement, 16)}
 }
 
 func (f *testFleet) getFleet() *topology.Fleet {
@@ -45,7 +46,10 @@ func (f *testFleet) getFleet() *topology.Fleet {
 
 func (f *testFleet) startService(t *testing.T, self topology.Member) *Service {
 	t.Helper()
-	listener, err := transport.Listen(t.Context(), "127.0.0.1:0", transport.Options{})
+	listener, err := transport.Listen(t.Context(), net.JoinHostPort(f.host, "0"), transport.Options{})
+	if err != nil && f.host == "::1" {
+		t.Skipf("IPv6 is unavailable: %v", err)
+	}
 	require.NoError(t, err)
 	self.Location, self.Address = topology.Location{Site: "ams", Rack: "r1"}, listener.Addr().String()
 	f.mutex.Lock()
@@ -76,16 +80,20 @@ func TestProbeMeasuresAPathWithoutRouters(t *testing.T) {
 }
 
 func TestAcceptorReportsTheReceivedTTL(t *testing.T) {
-	service := newTestFleet(t).startService(t, topology.Member{Name: "a"})
-	conn, err := service.config.Dialer.DialStream(t.Context(), service.config.Self.Address, probeProtocol)
-	require.NoError(t, err)
-	defer conn.Close()
-	var actual ttlPair
-	_, err = io.ReadFull(conn, actual[:])
-	require.NoError(t, err)
-	require.Equal(t, ttlPair{readTTLs(conn)[0], readTTLs(conn)[0]}, actual)
-	require.Zero(t, countHops(actual, readTTLs(conn)), "the dialer has received no SYN")
-	require.Equal(t, 3, countHops(ttlPair{255, 1}, ttlPair{64, 252}))
+	for _, host := range []string{"127.0.0.1", "::1"} {
+		t.Run(host, func(t *testing.T) {
+			f := newTestFleet(t)
+			f.host = host
+			service := f.startService(t, topology.Member{Name: "a"})
+			conn, err := service.config.Dialer.DialStream(t.Context(), service.config.Self.Address, probeProtocol)
+			require.NoError(t, err)
+			defer conn.Close()
+			actual, err := conn.ReadByte()
+			require.NoError(t, err)
+			require.Greater(t, actual, byte(1))
+			require.Equal(t, readSentTTL(conn), int(actual))
+		})
+	}
 }
 
 func TestProbeTellsAFailedPathFromAFailedNode(t *testing.T) {

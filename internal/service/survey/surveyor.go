@@ -110,6 +110,9 @@ func (s *surveyor) runRounds(ctx context.Context) time.Time {
 		if plan.Locations != nil {
 			dueAt = selectEarlier(s.expiresAt, s.sendPlacements(ctx, plan))
 		}
+		if s.config.IsPaused() {
+			return time.Now()
+		}
 		if len(plan.Probes) == 0 {
 			return selectEarlier(dueAt, plan.DueAt)
 		}
