@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +78,33 @@ func TestRecoveryRollsNoServerToAFailedRelease(t *testing.T) {
 	f.runCommand(1, "trackers", "recover", "--release", "bad").RequireFailure(t, 1, "the group is recovered", `cannot roll back to release "bad"`)
 	require.Equal(t, []string{"discarded", "discarded"}, []string{f.agents[1].readActive(), f.agents[2].readActive()})
 	f.runCommand(1, "rollback", "v1", "--wait").RequireSuccess(t)
+}
+
+func TestRecoveryHaltsAnUnfinishedPlanUntilClearHalt(t *testing.T) {
+	t.Parallel()
+	for name, hasBackup := range map[string]bool{"from the nodes": false, "from a backup": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, oneSite)
+			const bakeDuration = 10 * time.Second
+			f.publish(0, "v2", "--stage", "--wait").RequireSuccess(t)
+			f.runCommand(0, "deploy", "--name", "v2", "--step", "server="+f.agents[0].name, "--bake", bakeDuration.String(), "--wait=false").RequireSuccess(t)
+			f.waitUntilActive("v2", f.agents[0])
+			args := []string{"trackers", "recover"}
+			if hasBackup {
+				args = append(args, "--backup", f.getPath("group.backup"))
+				f.runCommand(0, "trackers", "backup", f.getPath("group.backup")).RequireSuccess(t)
+			}
+			killNodes(f.trackers[0], f.origins[0])
+			rebuildNodes(f.trackers[0], f.origins[0])
+			for _, agent := range f.agents {
+				f.waitUntilReachable(agent)
+			}
+			f.runCommand(0, args...).RequireSuccess(t)
+			f.waitForStatus("clear-halt")
+			require.Never(t, func() bool { return f.agents[1].readActive() != "v1" }, bakeDuration+2*time.Second, 100*time.Millisecond)
+			f.runCommand(0, "clear-halt").RequireSuccess(t)
+			f.requireFinal("v2")
+		})
+	}
 }

@@ -23,18 +23,6 @@ func (r *Record) GetHistoryID() HistoryID {
 	return HistoryID(r.Digest.getPrefix())
 }
 
-// HasDiscarded reports whether s is a recovery of several histories, and position is the last of another history
-// than the selected one, or belongs to an epoch other than that history's and its own.
-func (s State) HasDiscarded(position Position) bool {
-	index := slices.IndexFunc(s.Lineage, func(segment Segment) bool {
-		return slices.Contains(segment.CommandPrefixes, uint32(s.SelectedHistoryID))
-	})
-	if s.Action != ActionRecoverGroup || s.SelectedHistoryID == 0 || index < 0 || position.hasEpochOf(s.Position) || position == s.Lineage[index].Last {
-		return false
-	}
-	return !position.hasEpochOf(s.Lineage[index].Last) || slices.ContainsFunc(s.Lineage, func(segment Segment) bool { return segment.Last == position })
-}
-
 // CountCommandsMissingFrom returns the number of records, without the provisional ones, that r names or is, and other does not.
 func (r *Record) CountCommandsMissingFrom(other *Record) int {
 	isMissing := map[uint32]bool{}
