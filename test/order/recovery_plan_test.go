@@ -11,8 +11,9 @@ import (
 	"rackswarm/test/e2e"
 )
 
-func TestRecoverySelectsAHistoryByTheRollbackOfItsPlan(t *testing.T) {
-	t.Parallel()
+// startFleetWithRolledBackPlan returns a fleet with two histories. In the first, the plan of the release "bad" has rolled back to v1.
+func startFleetWithRolledBackPlan(t *testing.T) *fleet {
+	t.Helper()
 	f := newFleet(t, oneSite)
 	for _, agent := range f.agents {
 		agent.args = append(agent.args, "--activation-hook", `test "$1" != bad`)
@@ -21,7 +22,12 @@ func TestRecoverySelectsAHistoryByTheRollbackOfItsPlan(t *testing.T) {
 	f.publish(0, "bad", "--stage", "--wait").RequireSuccess(t)
 	f.runCommand(0, "deploy", "--name", "bad", "--on-failure", "rollback").RequireFailure(t, 1, `rolled back to release "v1"`)
 	f.startUnrelatedHistory()
+	return f
+}
 
+func TestRecoverySelectsAHistoryByTheRollbackOfItsPlan(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithRolledBackPlan(t)
 	for range 2 {
 		f.runCommand(0, "trackers", "recover", "--release", "v1").RequireSuccess(t)
 	}
@@ -107,4 +113,13 @@ func TestRecoveryHaltsAnUnfinishedPlanUntilClearHalt(t *testing.T) {
 			f.requireFinal("v2")
 		})
 	}
+}
+
+func TestRecoveryReportsThatThePlanOfTheSelectedReleaseHasRolledBack(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithRolledBackPlan(t)
+	result := f.runCommand(0, "trackers", "recover", "--release", "bad")
+	result.RequireFailure(t, 1, `the plan of release "bad" in channel "default" has rolled back to "v1"`)
+	require.Contains(t, result.Stdout, `Release "v1" is active in channel default`)
+	f.requireFinal("v1")
 }

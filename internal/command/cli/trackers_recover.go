@@ -76,11 +76,10 @@ func (c *trackersRecoverCommand) Run(ctx context.Context, environment *environme
 	if recovery.IsRecovered {
 		err = operatorClient.RecallDiscardedReleases(ctx, recovery, c.Release)
 	}
-	return errors.Join(printRecovery(environment, recovery), err)
+	return errors.Join(printRecovery(environment, recovery, operatorClient.ApplyPlanRollbacks(ctx, recovery.Committed.State)), err)
 }
 
-func printRecovery(environment *environment, recovery *operator.Recovery) error {
-	state := recovery.Committed.State
+func printRecovery(environment *environment, recovery *operator.Recovery, state record.State) error {
 	result := recoveryResult{
 		IsRecovered: recovery.IsRecovered, WasForked: len(recovery.Histories) > 0, Histories: append([]operator.History{}, recovery.Histories...),
 		ParentPosition: recovery.Selected.State.Position, AbsentServerCount: recovery.AbsentServerCount, ActiveReleases: map[string]string{},
@@ -94,15 +93,14 @@ func printRecovery(environment *environment, recovery *operator.Recovery) error 
 	if !result.IsRecovered {
 		return environment.printResult("The tracker group accepts commands, and needs no recovery.\n", result)
 	}
-	if err := environment.printResult(describeRecovery(recovery), result); err != nil {
+	if err := environment.printResult(describeRecovery(recovery, state), result); err != nil {
 		return err
 	}
 	return printMembers(environment, state.Trackers.Addresses)
 }
 
-func describeRecovery(recovery *operator.Recovery) string {
+func describeRecovery(recovery *operator.Recovery, state record.State) string {
 	var text strings.Builder
-	state := recovery.Committed.State
 	fmt.Fprintf(&text, "Recovered the tracker group from %s.\n", recovery.Selected.Describe())
 	text.WriteString(formatHistories("Discarded history", recovery.Histories))
 	for _, name := range state.ListChannelNames() {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -20,7 +21,7 @@ const (
 // RecallDiscardedReleases follows RecoverGroup with releases as RecoveryOptions.Releases. It rolls back to each of those
 // in whose channel servers may keep a discarded release, and updates recovery. A halt or a plan refuses that like any rollback.
 func (o *Operator) RecallDiscardedReleases(ctx context.Context, recovery *Recovery, releases []string) error {
-	state := recovery.Committed.State
+	state, effectiveState := recovery.Committed.State, o.ApplyPlanRollbacks(ctx, recovery.Committed.State)
 	choices, err := parseReleaseChoices(state.ListChannelNames(), releases)
 	problems := []error{err}
 	defer func(channel string) { o.channel = channel }(o.channel)
@@ -29,6 +30,9 @@ func (o *Operator) RecallDiscardedReleases(ctx context.Context, recovery *Recove
 		target := channel.Active
 		if !matchesName(target, choices[o.channel]) {
 			target = channel.GetPlanRollback()
+		} else if fallback := effectiveState.GetChannel(o.channel).Active; !isSameRelease(fallback, target) {
+			problems = append(problems, fmt.Errorf("the group is recovered, but the plan of release %q in channel %q has rolled back to %q", target.Name, o.channel, fallback.Name))
+			continue
 		} else if recovery.KeptDiscardedReleases[o.channel] == "" {
 			continue
 		}
@@ -42,6 +46,14 @@ func (o *Operator) RecallDiscardedReleases(ctx context.Context, recovery *Recove
 		recovery.Committed = head.Newest
 	}
 	return errors.Join(problems...)
+}
+
+// ApplyPlanRollbacks returns state with the rollbacks of failed plans, which no record has. It returns state itself if no tracker answers.
+func (o *Operator) ApplyPlanRollbacks(ctx context.Context, state record.State) record.State {
+	if snapshot, err := o.fetchOptionalSnapshot(ctx); err == nil {
+		return snapshot.Controller.ApplyRollbacks(state)
+	}
+	return state
 }
 
 var errNoLongerActive = errors.New("its plan has rolled back, or another command has replaced it")
