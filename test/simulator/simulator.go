@@ -86,7 +86,8 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 }
 
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
-	options.Tuning = cmp.Or(options.Tuning, tuning.GetDefaults())
+	parameters := *cmp.Or(options.Tuning, tuning.GetDefaults())
+	parameters.MaxJitterTolerance, options.Tuning = 0, &parameters // The model of a receive window has none.
 	options.PieceScale = max(options.PieceScale, 1)
 	s := &simulation{
 		Scenario: description, options: options,

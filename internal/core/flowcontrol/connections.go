@@ -12,19 +12,17 @@ const (
 
 	// A period lasts minPeriod plus two round trips. After an increase, the handshakes first get a period and a round trip.
 	minPeriod = 40 * time.Millisecond
-	// A window of windowMargin times what the link carries in a round trip is not its limit. The count has the same margin.
+	// The count rises once the window needs windowMargin times as many connections, and then has that margin itself.
 	windowMargin = 1.4
 	// maxGrowth bounds the factor of one increase. It must raise the rate by minRateGain, or else
 	// the limit applies to the pair of hosts, and the previous count stays for holdDuration.
 	maxGrowth    = 4
 	minRateGain  = 1.2
 	holdDuration = time.Second
-	// A long path on which loss holds a connection below lossyWindowSegmentCount gets one at once
-	// for each roundTripPerConnection, since each increase takes five round trips.
-	lossyWindowSegmentCount = 40
+	// A long path on which loss holds a connection below lossyWindowSegmentCount gets one
+	// at its first loss for each roundTripPerConnection, since each increase takes five round trips.
+	lossyWindowSegmentCount = 100
 	roundTripPerConnection  = 5 * time.Millisecond
-	// A count that suffices falls by an eighth each holdDuration, or each period while a connection's window is under minWindowSegmentCount.
-	minWindowSegmentCount = 4
 
 	// One core sends each connection, and is nearly the limit at maxConnectionRate, in bytes per second.
 	maxConnectionRate = 600e6
@@ -42,7 +40,7 @@ type ConnectionCounter struct {
 	previousCount int // before the increase that the current period tests, or zero
 	previousRate  float64
 	heldUntil     time.Time
-	changedAt     time.Time
+	hasMetLoss    bool
 }
 
 // countPeriod accumulates the samples of one period.
@@ -77,9 +75,6 @@ func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site)
 	nextCount := min(max(c.selectCount(sample, rate, site), 1+int(rate/maxConnectionRate), c.MinCount), MaxConnectionCount)
 	c.extraCount, c.previousCount, c.previousRate = nextCount-1, 0, rate
 	*period = countPeriod{start: sample.Time, startStarvedTime: sample.Sender.StarvedTime}
-	if nextCount != count {
-		c.changedAt = sample.Time
-	}
 	if nextCount > count {
 		c.previousCount, period.start = count, sample.Time.Add(duration+roundTrip)
 	} else if count > 1 && site != nil {
@@ -94,22 +89,26 @@ func (c *ConnectionCounter) selectCount(sample Sample, rate float64, site *Site)
 		return count
 	}
 	// The window needs this many connections.
-	neededCount := period.minPathBytes / float64(max(sample.Sender.ConnectionBytes, 1))
+	countConnections := func(connectionBytes int) float64 {
+		return period.minPathBytes / float64(cmp.Or(connectionBytes, math.MaxInt))
+	}
+	lossCount, bufferCount := countConnections(sample.Sender.LossBytes), countConnections(sample.Sender.WindowBytes)
+	neededCount := max(lossCount, bufferCount)
 	hasBacklog := 4*(sample.Sender.StarvedTime-period.startStarvedTime) < sample.Time.Sub(period.start)
-	isSaturated := hasBacklog && 2*period.emptyCount > period.sampleCount && neededCount > windowMargin*float64(count)
+	isEmpty := 2*period.emptyCount > period.sampleCount
+	isSaturated := hasBacklog && isEmpty && neededCount > windowMargin*float64(count)
 	// The rate also fails to rise while windows fall from their slow start. With MinCount, a link waits until they are small.
-	mayRevert := c.MinCount == 0 || sample.Sender.ConnectionBytes < 2*minWindowSegmentCount*sample.SegmentBytes
+	mayRevert := c.MinCount == 0 || neededCount > countConnections(initialSegmentCount*sample.SegmentBytes)
 	switch {
 	case isSaturated && mayRevert && c.previousCount > 0 && rate < minRateGain*c.previousRate:
 		c.heldUntil = sample.Time.Add(holdDuration)
 		return c.previousCount
+	case isEmpty && !c.hasMetLoss && lossCount > countConnections(lossyWindowSegmentCount*sample.SegmentBytes):
+		c.hasMetLoss = true // Loss and policers affect a whole site.
+		return max(count, site.getConnectionCount(), int(sample.Delay.BaseRoundTrip/roundTripPerConnection))
 	case isSaturated && sample.Time.After(c.heldUntil):
-		nextCount := int(min(math.Ceil(windowMargin*neededCount), float64(maxGrowth*count)))
-		if count == 1 && sample.Sender.ConnectionBytes < lossyWindowSegmentCount*sample.SegmentBytes { // Loss and policers affect a whole site.
-			return max(nextCount, site.getConnectionCount(), int(sample.Delay.BaseRoundTrip/roundTripPerConnection))
-		}
-		return max(nextCount, count)
-	case !isSaturated && (sample.Time.Sub(c.changedAt) > holdDuration || int(period.minPathBytes)+sample.BudgetBytes < minWindowSegmentCount*count*sample.SegmentBytes):
+		return int(min(math.Ceil(windowMargin*neededCount), float64(maxGrowth*count)))
+	case windowMargin*lossCount < float64(count*7/8) && bufferCount < float64(count)*8/7: // The receive window limits each to its share.
 		return max(count*7/8, 1)
 	default:
 		return count

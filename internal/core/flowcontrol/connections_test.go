@@ -33,7 +33,7 @@ func runCounter(site *Site, starvedShare float64, computeRate func(count int) fl
 		counter.AddSample(Sample{
 			Time: time.Unix(1, 0).Add(elapsed), ReceivedBytes: int(rate * UpdateInterval.Seconds()), SegmentBytes: modelSegmentBytes,
 			Delay:  Delay{RoundTrip: roundTrip, BaseRoundTrip: roundTrip},
-			Sender: SenderState{time.Duration(starvedShare * float64(elapsed)), int(rate * roundTrip.Seconds() / float64(counter.GetCount()))},
+			Sender: SenderState{StarvedTime: time.Duration(starvedShare * float64(elapsed)), LossBytes: int(rate * roundTrip.Seconds() / float64(counter.GetCount()))},
 		}, &Window{pathBytes: maxRoundTripCount * rate * roundTrip.Seconds()}, site)
 		highest = max(highest, counter.GetCount())
 	}
@@ -42,15 +42,42 @@ func runCounter(site *Site, starvedShare float64, computeRate func(count int) fl
 
 func TestLimitOfAHostPairStopsTheGrowth(t *testing.T) {
 	highest, _ := runCounter(new(Site), 0, func(int) float64 { return 25e6 })
-	require.Equal(t, maxGrowth, highest)
+	require.Equal(t, 3, highest, "one trial of a window of two round trips, with its margin")
 }
 
-func TestOnlyASenderWithABacklogGetsConnections(t *testing.T) {
+func TestOnlyASenderWithABacklogGetsMoreThanTheFirstIncrease(t *testing.T) {
 	computeRate := func(count int) float64 { return float64(count) * 1e6 }
 	highest, _ := runCounter(new(Site), 0.5, computeRate)
-	require.Equal(t, 1, highest)
+	require.Equal(t, 4, highest, "one for each 5 ms of the round trip")
 	_, last := runCounter(new(Site), 0, computeRate)
 	require.Equal(t, MaxConnectionCount, last)
+}
+
+func TestConnectionsCloseOnceLossEnds(t *testing.T) {
+	model := newLinkModel(40 * time.Millisecond)
+	model.lossShare = 0.01
+	model.runFor(3 * time.Second)
+	require.Greater(t, model.flows[0].counter.GetCount(), 50)
+	model.lossShare = 0
+	share, _ := model.runFor(8 * time.Second)
+	require.Equal(t, 1, model.flows[0].counter.GetCount())
+	require.Greater(t, share, 0.96)
+}
+
+func TestOnlyLossMakesACongestionWindowALimit(t *testing.T) {
+	var meter ConnectionMeter
+	now, sample := time.Unix(1, 0), ConnectionSample{ConnectionCount: 1, CongestionBytes: 5000, SegmentBytes: 1000, SentSegmentCount: 100}
+	meter.AddSample(now, sample)
+	require.Zero(t, meter.GetLossBytes())
+	sample.HasLoss = true
+	for range 1000 {
+		now = now.Add(25 * time.Millisecond)
+		meter.AddSample(now, sample)
+	}
+	require.InDelta(t, 12200, meter.GetLossBytes(), 10, "1% loss")
+	sample.CongestionBytes = 1e6
+	meter.AddSample(now, sample)
+	require.Equal(t, sample.CongestionBytes, meter.GetLossBytes(), "an algorithm that ignores loss")
 }
 
 func TestFastLocalLinkGetsAConnectionPerCore(t *testing.T) {
@@ -66,7 +93,7 @@ func TestLinkWithAMinimumCountGrowsWhileLargeWindowsFall(t *testing.T) {
 		counter.AddSample(Sample{
 			Time: time.Unix(1, 0).Add(elapsed), ReceivedBytes: int(rate * UpdateInterval.Seconds()), SegmentBytes: modelSegmentBytes,
 			Delay:  Delay{RoundTrip: roundTrip, BaseRoundTrip: roundTrip},
-			Sender: SenderState{ConnectionBytes: int(rate * roundTrip.Seconds() / float64(previousCount))},
+			Sender: SenderState{LossBytes: int(rate * roundTrip.Seconds() / float64(previousCount))},
 		}, &Window{pathBytes: maxRoundTripCount * rate * roundTrip.Seconds()}, new(Site))
 		require.GreaterOrEqual(t, counter.GetCount(), previousCount)
 	}

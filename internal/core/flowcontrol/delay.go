@@ -28,6 +28,8 @@ const (
 	// The delay of an unloaded path varies too. That noise is taken to be minNoise plus TCP's least round trip to the site, and at most maxNoise.
 	minNoise = 400 * time.Microsecond
 	maxNoise = 3 * time.Millisecond
+	// A delay of more than maxJitterRoundTrips times that round trip is a queue, whatever the tolerance.
+	maxJitterRoundTrips = 4
 )
 
 // Delay describes the path from a peer. The zero value means that no probe has returned.
@@ -35,7 +37,8 @@ type Delay struct {
 	// Queue is the queueing delay in the direction of the data, less the noise. It is zero for an empty queue.
 	Queue time.Duration
 	// TypicalQueue is its median over the last seconds.
-	TypicalQueue time.Duration
+	TypicalQueue    time.Duration
+	JitterTolerance time.Duration // of the latest probe
 	// RoundTrip is the current round trip, and BaseRoundTrip that without any queue.
 	RoundTrip, BaseRoundTrip time.Duration
 	MeasuredAt               time.Time
@@ -47,6 +50,8 @@ type Probe struct {
 	PeerTime           time.Duration // of the answer, on a monotonic clock with any epoch
 	// KernelRoundTrip is the least that TCP has measured. It is microseconds on switches, and up to milliseconds where software forwards the packets.
 	KernelRoundTrip time.Duration
+	// JitterTolerance adds to the noise.
+	JitterTolerance time.Duration
 }
 
 // Site is shared by the links from one site. The zero value is ready for use, and it is safe for concurrent use.
@@ -100,7 +105,8 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	site.roundTrip.addSample(now, now.Sub(probe.SentAt), 0)
 
 	site.kernelRoundTrip = min(cmp.Or(site.kernelRoundTrip, probe.KernelRoundTrip), probe.KernelRoundTrip)
-	noise := min(minNoise+site.kernelRoundTrip, maxNoise)
+	tolerance := min(probe.JitterTolerance, maxJitterRoundTrips*site.kernelRoundTrip)
+	noise := min(minNoise+site.kernelRoundTrip, maxNoise) + tolerance
 	// A path that is first probed under load takes the queues for part of its base. Half of them count as the data's.
 	// What remains after a drain is distance.
 	var hiddenQueue time.Duration
@@ -111,11 +117,12 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	factor := math.Exp2(min(now.Sub(e.delay.MeasuredAt).Seconds()/typicalQueuePeriod.Seconds(), 1))
 	typical = min(max(queue, time.Duration(float64(typical)/factor)), time.Duration(float64(typical)*factor))
 	e.delay = Delay{
-		Queue:         queue,
-		TypicalQueue:  max(typical, minTypicalQueue),
-		RoundTrip:     e.roundTrip.getCurrent(),
-		BaseRoundTrip: e.roundTrip.getBase() - hiddenQueue,
-		MeasuredAt:    now,
+		Queue:           queue,
+		TypicalQueue:    max(typical, minTypicalQueue),
+		RoundTrip:       e.roundTrip.getCurrent(),
+		BaseRoundTrip:   e.roundTrip.getBase() - hiddenQueue,
+		JitterTolerance: tolerance,
+		MeasuredAt:      now,
 	}
 }
 

@@ -58,6 +58,7 @@ type linkModel struct {
 	reverseDelay   time.Duration // queued ahead of the acknowledgements
 	meanStall      time.Duration // of a host; a third of the probes escape it
 	jitter         time.Duration // the most that the path adds to its delay
+	tolerance      time.Duration
 	spikeShare     float64       // of the jitter's values that are not zero; 0 is all
 	meanIdleTime   time.Duration // for which a flow runs out of requests, about twice a second
 	budgetBytes    float64
@@ -170,7 +171,7 @@ func (m *linkModel) sendProbeIfDue(flow *modelFlow, delay time.Duration) {
 	answeredAt, stall := m.now.Add(m.baseRoundTrip/2+m.reverseDelay), time.Duration(m.random.IntN(3))*m.meanStall
 	probe := Probe{
 		SentAt: m.now, ReceivedAt: answeredAt.Add(m.baseRoundTrip/2 + delay + stall),
-		KernelRoundTrip: m.baseRoundTrip, PeerTime: time.Hour + time.Duration(float64(answeredAt.Sub(m.start))*(1+m.clockDrift)),
+		KernelRoundTrip: m.baseRoundTrip, JitterTolerance: m.tolerance, PeerTime: time.Hour + time.Duration(float64(answeredAt.Sub(m.start))*(1+m.clockDrift)),
 	}
 	flow.probedAt = m.now
 	flow.probes.addValue(probe.ReceivedAt, probe)
@@ -187,7 +188,7 @@ func (m *linkModel) takeSample(flow *modelFlow) {
 	}
 	sample := Sample{
 		Time: m.now, ReceivedBytes: int(flow.receivedBytes), BudgetBytes: int(m.budgetBytes) / len(m.flows), SegmentBytes: modelSegmentBytes,
-		ConnectionCount: count, Delay: flow.GetDelay(), Sender: SenderState{ConnectionBytes: int(connectionBytes)},
+		ConnectionCount: count, Delay: flow.GetDelay(), Sender: SenderState{LossBytes: int(connectionBytes)},
 	}
 	flow.windowUpdates.addValue(m.now.Add(m.baseRoundTrip/2), float64(count*flow.AddSample(sample)))
 	flow.counter.AddSample(sample, &flow.Window, &flow.site)

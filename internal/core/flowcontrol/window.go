@@ -1,9 +1,9 @@
 // Package flowcontrol decides how many bytes a node keeps in flight from a peer in
-// another rack, and on how many connections. It performs no I/O, and no type is
-// safe for concurrent use. journal/receive-windows.md has the measurements.
+// another rack, and on how many connections. It performs no I/O, and only Site is safe for concurrent
+// use. journal/receive-windows.md, piece-links.md and jitter.md have the measurements.
 //
 // A receive window holds what the path carries without any queue, plus the queue
-// budgets of the connection's leases. The budgets of a rack sum to a few milliseconds
+// budgets of the link's leases. The budgets of a rack sum to a few milliseconds
 // of its uplink. When other traffic builds a queue, the round trip grows and the
 // rate falls at once, without any message.
 //
@@ -23,14 +23,14 @@ const (
 	// MaxWindowBytes bounds the window of one connection, and exceeds Linux's largest default receive buffer.
 	MaxWindowBytes = 32 << 20
 
-	// minRate, in bytes per second, delivers two TLS records a second, so that a connection that yields never seems stalled.
+	// minRate, in bytes per second, delivers a few blocks a second, so that a link that yields never seems stalled.
 	minRate = 32 << 10
 	// minRateInterval is the shortest period over which a rate is measured.
 	minRateInterval     = 20 * time.Millisecond
 	meanRateSampleCount = 32
 	// A window covers at most maxRoundTripCount round trips, which loss recovery
 	// needs, plus maxHostStall, for which a busy host may delay packets.
-	maxRoundTripCount = 3
+	maxRoundTripCount = 2
 	maxHostStall      = 10 * time.Millisecond
 	// A window that covers saturatedRoundTripCount round trips is not what limits its connection.
 	saturatedRoundTripCount = 1.5
@@ -41,8 +41,8 @@ const (
 	// A window is a whole number of segments, plus spareSegmentShare for the kernel's rounding.
 	spareSegmentShare = 0.125
 
-	// On an empty queue a window doubles each round trip, or each minDoublingTime. After a queue it
-	// starts at minGrowth of its rate per period and accelerates over rampPeriodCount periods, so it overshoots little.
+	// On an empty queue a window doubles each round trip, or each minDoublingTime. After a queue it starts at minGrowth
+	// of its rate per period, or a third of the jitter tolerance, and accelerates over rampPeriodCount periods, so it overshoots little.
 	minGrowth       = 2 * time.Millisecond
 	minDoublingTime = 40 * time.Millisecond
 	rampPeriodCount = 30
@@ -78,8 +78,9 @@ type Sample struct {
 type SenderState struct {
 	// StarvedTime is the total time for which it has had room for a block, but no payload.
 	StarvedTime time.Duration
-	// ConnectionBytes is what TCP lets one connection send in a round trip, on average.
-	ConnectionBytes int
+	// WindowBytes is what the socket buffers and the receive window let one connection send
+	// in a round trip, and LossBytes what the measured loss does. Zero is no limit.
+	WindowBytes, LossBytes int
 }
 
 // Window is the receive window of one link, which its connections share equally. The zero value is ready for use.
@@ -99,7 +100,7 @@ type Window struct {
 	isSaturated bool
 }
 
-// MarkIdle records that the connection has run out of requests, so the window was not its limit.
+// MarkIdle records that the link has run out of requests, so the window was not its limit.
 func (w *Window) MarkIdle() {
 	w.rateStart = time.Time{}
 	if !w.isSaturated {
@@ -126,7 +127,7 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	return int(min((max(math.Floor(windowBytes/segmentBytes), 1)+spareSegmentShare)*segmentBytes, MaxWindowBytes))
 }
 
-// updateStartupWindow returns a lower bound on pathBytes for a new connection. Its requests run
+// updateStartupWindow returns a lower bound on pathBytes for a new link. Its requests run
 // out too often for w.rate to follow a fast link, and a busy host's delays would end its doubling.
 func (w *Window) updateStartupWindow(sample Sample) float64 {
 	if w.startedAt = cmp.Or(w.startedAt, sample.Time); sample.Time.Sub(w.startedAt) > startupDuration {
@@ -137,7 +138,7 @@ func (w *Window) updateStartupWindow(sample Sample) float64 {
 	return w.startupRate * (startupWindow - 2*sample.Delay.Queue).Seconds()
 }
 
-// computeBudget returns the bytes that the connection may keep queued.
+// computeBudget returns the bytes that the link may keep queued.
 func (w *Window) computeBudget(sample Sample) float64 {
 	budgetBytes := max(float64(sample.BudgetBytes), float64(minBudgetSegmentCount*sample.SegmentBytes)-w.pathBytes/2)
 	if sample.Delay.Queue == 0 {
@@ -180,7 +181,7 @@ func (w *Window) followQueue(sample Sample, budgetBytes float64) {
 		w.pathBytes, w.queuedAt = w.pathBytes-step*excessBytes/2, sample.Time
 	} else {
 		pace := min(sample.Time.Sub(w.queuedAt).Seconds()/doublingSeconds/rampPeriodCount, 1)
-		w.pathBytes += step * max(pace*pace*(w.pathBytes+budgetBytes), w.rate*minGrowth.Seconds())
+		w.pathBytes += step * max(pace*pace*(w.pathBytes+budgetBytes), w.rate*max(minGrowth, delay.JitterTolerance/3).Seconds())
 	}
 	w.measuredAt = delay.MeasuredAt
 }

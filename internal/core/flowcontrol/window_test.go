@@ -19,6 +19,7 @@ func TestWindowsFillIdleLinkWithShortQueue(t *testing.T) {
 		"slow peer's clock": func(m *linkModel) { m.clockDrift = -100e-6 },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			model := newLinkModel(200 * time.Microsecond)
 			configure(model)
 			model.runFor(3 * time.Second)
@@ -30,6 +31,20 @@ func TestWindowsFillIdleLinkWithShortQueue(t *testing.T) {
 			}
 			require.Equal(t, 1, model.flows[0].counter.GetCount())
 		})
+	}
+}
+
+func TestWindowsFillJitteryPathWithinTheirTolerance(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip             time.Duration
+		spikeShare, lossShare float64
+	}{{10 * time.Millisecond, 0, 0}, {40 * time.Millisecond, 0, 0}, {40 * time.Millisecond, 0.3, 0}, {40 * time.Millisecond, 0, 0.005}, {150 * time.Millisecond, 0, 0}} {
+		model := newLinkModel(test.roundTrip)
+		model.jitter, model.tolerance, model.spikeShare, model.lossShare = 20*time.Millisecond, 18*time.Millisecond, test.spikeShare, test.lossShare
+		model.runFor(4 * time.Second)
+		share, meanQueue := model.runFor(20 * time.Second)
+		require.Greater(t, share, 0.96, "%+v", test)
+		require.Less(t, meanQueue, 2*model.tolerance, "%+v", test)
 	}
 }
 

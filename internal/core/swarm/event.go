@@ -170,14 +170,15 @@ type SendMessage struct {
 	Message *swarmpb.Message
 }
 
-// FetchPiece requests a piece. Requests to one peer are pipelined on one data
-// connection and answered in order.
+// FetchPiece requests a piece. Requests to one peer are pipelined, and may finish in any order.
 type FetchPiece struct {
 	Transfer
 	IsCrossRack bool // the transfer crosses an uplink
 	// QueueBudgetBytes is how much this fetch may keep queued on its path. It is zero
 	// inside a rack, and for a lease that states no budget.
 	QueueBudgetBytes int
+	// JitterTolerance is the delay that all fetches with a budget ignore from now on, before they yield.
+	JitterTolerance time.Duration
 }
 
 // CancelFetch abandons a FetchPiece whose result is no longer needed.

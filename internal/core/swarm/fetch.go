@@ -45,7 +45,7 @@ func (n *Node) startFetch(c *content, piece int, source string, r *neighbor, que
 	c.unneeded.Set(uint(piece))
 	n.fetches = append(n.fetches, f)
 	n.fetchCounts[piece]++
-	n.actions = append(n.actions, FetchPiece{Transfer: f.Transfer, IsCrossRack: r == nil, QueueBudgetBytes: queueBudgetBytes})
+	n.actions = append(n.actions, FetchPiece{Transfer: f.Transfer, IsCrossRack: r == nil, QueueBudgetBytes: queueBudgetBytes, JitterTolerance: n.jitterTolerance})
 	return f
 }
 

@@ -26,8 +26,9 @@ type follower struct {
 
 	permitRequests    []*swarmpb.Permit
 	starvedContents   []uint64
-	availableContents []uint64 // according to the latest directive
-	shouldYieldUplink bool     // likewise
+	availableContents []uint64      // according to the latest directive
+	shouldYieldUplink bool          // likewise
+	jitterTolerance   time.Duration // from the scheduler
 
 	capsIgnoredSince              time.Time // first directive that lacked the reported caps, or zero
 	hasUnreportedCaps             bool
@@ -163,6 +164,7 @@ func (n *Node) applyDirective(directive *swarmpb.Directive) {
 	if !directive.GetNeedsSnapshot() {
 		n.uplinkCapacity = directive.GetCapacityBytesPerSecond()
 	}
+	n.jitterTolerance = scheduler.DecodeDuration(directive.GetJitterToleranceMs(), n.Tuning.MaxJitterTolerance)
 	n.shouldYieldUplink = directive.GetShouldYieldUplink()
 	n.direct.competingRate = float64(directive.GetCompetingBytesPerSecond())
 	n.standbyOrder, n.availableContents = int(directive.GetStandbyOrder()), directive.GetAvailableContents()

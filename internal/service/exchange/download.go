@@ -96,6 +96,7 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		fetch.request.kind = kindRequestCrossRack
 	}
 
+	e.setJitterTolerance(action.JitterTolerance)
 	d := e.ensureDownloader(linkKey{action.Peer, action.IsCrossRack})
 	switch len(d.sent) {
 	case maxPipelinedRequests:
@@ -106,6 +107,15 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		d.link.MarkIdle()
 	}
 	d.sendRequest(fetch)
+}
+
+func (e *Exchange) setJitterTolerance(tolerance time.Duration) {
+	if tolerance != e.jitterTolerance {
+		e.jitterTolerance = tolerance
+		for _, d := range e.downloaders {
+			d.link.SetJitterTolerance(tolerance)
+		}
+	}
 }
 
 func (e *Exchange) ensureDownloader(key linkKey) *downloader {
@@ -123,6 +133,7 @@ func (e *Exchange) ensureDownloader(key linkKey) *downloader {
 		}
 		return conn, err
 	}, greeting)
+	d.link.SetJitterTolerance(e.jitterTolerance)
 	e.downloaders[key] = d
 	e.scheduleMaintenance()
 	e.goroutines.Go(func() {

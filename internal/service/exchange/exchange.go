@@ -99,7 +99,8 @@ type Exchange struct {
 	redialTimes            map[string]time.Time
 	downloaders            map[linkKey]*downloader
 	sites                  map[string]*flowcontrol.Site
-	peakImportRate         float64 // see importRateDecay
+	jitterTolerance        time.Duration // of the downloaders
+	peakImportRate         float64       // see importRateDecay
 	uploaders              map[linkKey]*uploader
 	inRackUploads          uploadQuota
 	crossRackUploads       uploadQuota

@@ -56,7 +56,7 @@ type upload struct {
 
 func (u *upload) isAdmitted() bool { return u.piece != nil || u.refusal != 0 }
 
-// uploader answers the requests on one accepted link, in order unless one is urgent.
+// uploader answers the requests on one accepted link, in order unless one is urgent or slow to load.
 // A request takes memory and quota only near the head of the queue.
 type uploader struct {
 	linkKey
@@ -178,7 +178,7 @@ func (u *uploader) handleRequest(message []byte) error {
 // readAhead reads and encodes the next large pieces while an earlier one is on the wire.
 func (u *uploader) readAhead() {
 	e := u.exchange
-	for index := range min(len(u.queue), cap(e.loadSlots)) {
+	for index := range min(len(u.queue), cap(e.loadSlots)*u.link.CountSendingConnections()) {
 		next := &u.queue[index]
 		content := e.findHolder(next.request.key)
 		if next.isAdmitted() || content == nil || content.GetPieceSize(next.request.key.index) <= maxInlineBytes ||
@@ -285,8 +285,12 @@ func (u *uploader) takeUpload() (_ upload, isQueued bool) {
 	if len(u.queue) == 0 {
 		return upload{}, false
 	}
-	first := u.queue[0]
-	u.queue = slices.Delete(u.queue, 0, 1)
+	index := 0
+	if head := u.queue[0].piece; head != nil && !head.isLoaded && u.link.CountSendingConnections() > 1 { // One slow read must not idle them all.
+		index = max(slices.IndexFunc(u.queue, func(upload upload) bool { return upload.piece != nil && upload.piece.isLoaded }), 0)
+	}
+	first := u.queue[index]
+	u.queue = slices.Delete(u.queue, index, index+1)
 	if !first.isAdmitted() {
 		u.admitUpload(&first)
 	}

@@ -26,7 +26,7 @@ const (
 	kindMessage                              // message
 	kindBlock                                // payload ID, payload size, offset, length; the header if the offset is 0
 	kindProbe                                // none
-	kindProbeResponse                        // clock, starved time, bytes that one connection sends in a round trip
+	kindProbeResponse                        // clock, and the fields of flowcontrol.SenderState
 	kindConnectionCount                      // count
 )
 

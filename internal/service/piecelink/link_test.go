@@ -196,7 +196,7 @@ func TestEitherEndSendsOverTheConnectionsThatItsPeerRequests(t *testing.T) {
 	}
 }
 
-// A receiver that takes 5 ms per payload on each connection is what a policer looks like.
+// A receiver that takes 5 ms per payload on each connection closes their windows, as small socket buffers would.
 func TestConnectionsGrowWhileEachIsTheLimit(t *testing.T) {
 	server := startTestServer(t)
 	receiver := newTestEnd(NewDialed(Options{IsRemote: true}, server.dialConnection, []byte("hello")))

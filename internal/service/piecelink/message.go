@@ -69,7 +69,7 @@ func (l *Link) writeMessages(ctx context.Context, c *connection) error {
 		for range probeCount {
 			now := time.Now()
 			state := l.sender.getState(now)
-			response := frame{kind: kindProbeResponse, fields: [4]uint64{uint64(now.Sub(l.epoch)), uint64(state.StarvedTime), uint64(state.ConnectionBytes)}}
+			response := frame{kind: kindProbeResponse, fields: [4]uint64{uint64(now.Sub(l.epoch)), uint64(state.StarvedTime), uint64(state.WindowBytes), uint64(state.LossBytes)}}
 			batch = response.appendTo(batch)
 		}
 		if len(batch) == 0 {

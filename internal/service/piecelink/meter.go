@@ -1,6 +1,7 @@
 package piecelink
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	maxUnansweredProbes = 256
 	// clampRefreshInterval is how often an unchanged clamp is set again, in case autotuning has replaced it.
 	clampRefreshInterval = 50 * time.Millisecond
+	// unclampedTolerance is the delay from which a link without a budget opens no further connections.
+	unclampedTolerance = 20 * time.Millisecond
 )
 
 // pathMeter measures the direction in which this end receives. It is guarded by Link.mutex.
@@ -21,6 +24,7 @@ type pathMeter struct {
 	counter flowcontrol.ConnectionCounter
 
 	budgetBytes int
+	tolerance   time.Duration
 	isClamped   bool // the link has had a budget
 	windowBytes int  // of each connection; zero unless isClamped
 
@@ -47,6 +51,13 @@ func (l *Link) SetQueueBudget(sizeBytes int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.meter.budgetBytes, l.meter.isClamped = sizeBytes, l.meter.isClamped || sizeBytes > 0
+}
+
+// SetJitterTolerance sets the delay that a link with a budget ignores before it yields.
+func (l *Link) SetJitterTolerance(tolerance time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.meter.tolerance = tolerance
 }
 
 // MarkIdle records that the peer has had nothing to send, so that the time since the last payload counts towards no rate.
@@ -88,6 +99,7 @@ func (l *Link) takeSample(now time.Time, c *connection) {
 	m, receivedBytes := &l.meter, l.receivedBytes.Load()
 	if now.Sub(m.stateReadAt) >= clampRefreshInterval {
 		state := c.GetTCPState()
+		m.kernelRoundTrip = min(m.kernelRoundTrip, cmp.Or(state.MinRoundTrip, m.kernelRoundTrip))
 		if m.stateReadAt, m.segmentBytes = now, state.SegmentBytes; !l.options.IsRemote && c.role == roleMessages {
 			m.localQueue = max(state.RoundTrip-state.MinRoundTrip, 0)
 		}
@@ -131,7 +143,11 @@ func (l *Link) recordProbeResponse(arrivedAt time.Time, peerTime time.Duration, 
 	if arrivedAt.Before(m.probeTimes[0]) { // The wall clock has been set.
 		arrivedAt = time.Now()
 	}
-	m.delay.AddProbe(l.options.Site, flowcontrol.Probe{SentAt: m.probeTimes[0], ReceivedAt: arrivedAt, PeerTime: peerTime, KernelRoundTrip: m.kernelRoundTrip})
+	tolerance := m.tolerance
+	if !m.isClamped {
+		tolerance = unclampedTolerance
+	}
+	m.delay.AddProbe(l.options.Site, flowcontrol.Probe{SentAt: m.probeTimes[0], ReceivedAt: arrivedAt, PeerTime: peerTime, KernelRoundTrip: m.kernelRoundTrip, JitterTolerance: tolerance})
 	m.probeTimes, m.sender = m.probeTimes[1:], sender
 	return nil
 }

@@ -47,7 +47,7 @@ func (l *Link) handleFrame(ctx context.Context, c *connection, received *frame) 
 	case kind == kindProbe:
 		return l.outbox.addProbe()
 	case kind == kindProbeResponse:
-		sender := flowcontrol.SenderState{StarvedTime: time.Duration(received.fields[1]), ConnectionBytes: int(received.fields[2])}
+		sender := flowcontrol.SenderState{StarvedTime: time.Duration(received.fields[1]), WindowBytes: int(received.fields[2]), LossBytes: int(received.fields[3])}
 		return l.recordProbeResponse(c.GetArrivalTime(), time.Duration(received.fields[0]), sender)
 	case kind == kindConnectionCount:
 		return l.setSendCount(received.fields[0])

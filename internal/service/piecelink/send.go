@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/flowcontrol"
+	"rackswarm/internal/service/transport"
 )
 
 // A block is what its connection sends in minBlockDuration or half a round trip, and the kernel holds about one more
@@ -29,10 +30,10 @@ type sender struct {
 	current *outgoing // nil once it is cut
 	offset  int
 
-	mutex           sync.Mutex
-	starvedTime     time.Duration // in the NextPayload calls that have returned
-	starvedAt       time.Time     // zero unless one is running
-	connectionBytes int           // see flowcontrol.SenderState
+	mutex       sync.Mutex
+	starvedTime time.Duration // in the NextPayload calls that have returned
+	starvedAt   time.Time     // zero unless one is running
+	meter       flowcontrol.ConnectionMeter
 }
 
 // outgoing is a payload whose blocks are being written.
@@ -63,14 +64,7 @@ func (s *sender) dropCurrent() {
 func (s *sender) getState(now time.Time) flowcontrol.SenderState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return flowcontrol.SenderState{StarvedTime: s.starvedTime + now.Sub(cmp.Or(s.starvedAt, now)), ConnectionBytes: s.connectionBytes}
-}
-
-// recordSendWindow adds the window of one of connectionCount connections to their moving average.
-func (s *sender) recordSendWindow(sizeBytes, connectionCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.connectionBytes += (sizeBytes - s.connectionBytes) / connectionCount
+	return flowcontrol.SenderState{StarvedTime: s.starvedTime + now.Sub(cmp.Or(s.starvedAt, now)), WindowBytes: s.meter.GetWindowBytes(), LossBytes: s.meter.GetLossBytes()}
 }
 
 // loadPayload sets s.current. The caller holds s.turn.
@@ -204,6 +198,7 @@ func (l *Link) limitWriteTime(c *connection, byteCount int, write func() error) 
 type blockSizer struct {
 	sizeBytes int // a power of two, so that it rarely changes
 	updatedAt time.Time
+	state     transport.TCPState // at updatedAt
 }
 
 func (l *Link) updateBlockSize(c *connection, sendingCount int) error {
@@ -212,9 +207,15 @@ func (l *Link) updateBlockSize(c *connection, sendingCount int) error {
 		return nil
 	}
 	state := c.GetTCPState()
-	l.sender.recordSendWindow(state.SendWindowBytes, sendingCount)
+	l.sender.mutex.Lock()
+	l.sender.meter.AddSample(time.Now(), flowcontrol.ConnectionSample{
+		ConnectionCount: sendingCount, WindowBytes: state.WindowBytes, CongestionBytes: state.CongestionBytes, SegmentBytes: state.SegmentBytes,
+		SentSegmentCount: int(state.SentSegmentCount - s.state.SentSegmentCount), HasLoss: state.RetransmissionCount != s.state.RetransmissionCount,
+	})
+	l.sender.mutex.Unlock()
+	s.state = state
 	roundTripCount := max(minBlockDuration.Seconds()/max(state.RoundTrip, time.Microsecond).Seconds(), 0.5)
-	byteCount := min(max(float64(state.SendWindowBytes)*roundTripCount, minBlockBytes), maxBlockBytes)
+	byteCount := min(max(float64(min(state.WindowBytes, state.CongestionBytes))*roundTripCount, minBlockBytes), maxBlockBytes)
 	sizeBytes := 1 << (bits.Len(uint(byteCount*1.5)) - 1)
 	if s.updatedAt = time.Now(); sizeBytes == s.sizeBytes {
 		return nil

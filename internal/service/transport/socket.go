@@ -113,11 +113,13 @@ func (c *Conn) WaitUntilWritable() error {
 
 // TCPState is part of the kernel's TCP_INFO.
 type TCPState struct {
-	MinRoundTrip    time.Duration
-	RoundTrip       time.Duration // smoothed
-	SendWindowBytes int           // the least of the congestion window, the send buffer and the peer's receive window
-	SegmentBytes    int           // the largest payload that the peer may send in one packet
-	UnsentBytes     int           // written, but not yet sent
+	MinRoundTrip                          time.Duration
+	RoundTrip                             time.Duration // smoothed
+	WindowBytes                           int           // what the send buffer and the peer's receive window allow in flight
+	CongestionBytes                       int           // the congestion window
+	SentSegmentCount, RetransmissionCount uint32        // they wrap around
+	SegmentBytes                          int           // the largest payload that the peer may send in one packet
+	UnsentBytes                           int           // written, but not yet sent
 }
 
 // GetTCPState returns the zero TCPState if the socket is closed.
@@ -126,11 +128,12 @@ func (c *Conn) GetTCPState() (state TCPState) {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				bufferBytes, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF)
-				congestionBytes := min(int(info.Snd_cwnd)*int(info.Snd_mss), bufferBytes/2) // The rest holds unsent bytes and metadata.
 				state = TCPState{
 					MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
-					SendWindowBytes: min(congestionBytes, cmp.Or(int(info.Snd_wnd), congestionBytes)), // Kernels before 5.4 report no receive window.
-					SegmentBytes:    int(info.Advmss), UnsentBytes: int(info.Notsent_bytes),
+					// Half of the buffer holds unsent bytes and metadata. Kernels before 5.4 report no receive window.
+					WindowBytes: min(bufferBytes/2, cmp.Or(int(info.Snd_wnd), bufferBytes)), CongestionBytes: int(info.Snd_cwnd) * int(info.Snd_mss),
+					SegmentBytes: int(info.Advmss), UnsentBytes: int(info.Notsent_bytes),
+					SentSegmentCount: info.Data_segs_out, RetransmissionCount: info.Total_retrans,
 				}
 			}
 		})

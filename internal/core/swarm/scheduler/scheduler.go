@@ -75,6 +75,7 @@ type Scheduler struct {
 	contents     []*content // in order of arrival
 	contentsByID map[uint64]*content
 	transfers    transferList
+	tolerance    jitterTolerance
 
 	permitQueue []*member // with permit requests, the least recently served first
 	// remoteEgress paces this site's share of the egress cap of the racks in other sites, for permits.

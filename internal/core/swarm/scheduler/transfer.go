@@ -44,6 +44,8 @@ func (t *transfer) hasSuspectedEnd() bool {
 	return (t.importer != nil && !t.importer.isHealthy()) || (t.source != nil && !t.source.isHealthy())
 }
 
+func (s *Scheduler) isFromOtherSite(t *transfer) bool { return t.site != nil && !s.isSibling(t.site) }
+
 // startTransfer charges t to the resources of this site on its path.
 func (s *Scheduler) startTransfer(t *transfer) {
 	t.windows = t.windowArray[:0]
@@ -62,6 +64,7 @@ func (s *Scheduler) startTransfer(t *transfer) {
 		if t.site != nil {
 			t.windows = append(t.windows, t.site.listRouteWindows()...)
 		}
+		s.tolerance.startImport(s.now, s.isFromOtherSite(t))
 	}
 	if t.source != nil {
 		t.windows = append(t.windows, &t.source.rack.egress)
@@ -153,6 +156,9 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 		targetLatency = min(max(targetLatency, t.receiver.latency), tuning.ScaleDuration(targetLatency, s.Tuning.LateFactor))
 	}
 	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
+	if t.importer != nil {
+		s.tolerance.addImport(s.now, wireBytes, queueDelay, s.Tuning.QueueDelayTarget, s.isFromOtherSite(t))
+	}
 	for _, w := range t.windows {
 		w.addQueueSample(s.now, wireBytes, queueDelay)
 		w.observeQueue(s.now, queueDelay)

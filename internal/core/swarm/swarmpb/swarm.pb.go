@@ -1070,6 +1070,8 @@ type Directive struct {
 	CompetingBytesPerSecond uint64 `protobuf:"varint,14,opt,name=competing_bytes_per_second,json=competingBytesPerSecond,proto3" json:"competing_bytes_per_second,omitempty"`
 	// The member serves none of its rack peers, and one that does is importing.
 	ShouldYieldUplink bool `protobuf:"varint,20,opt,name=should_yield_uplink,json=shouldYieldUplink,proto3" json:"should_yield_uplink,omitempty"`
+	// The delay that imports take for jitter, and so do not yield to.
+	JitterToleranceMs uint32 `protobuf:"varint,30,opt,name=jitter_tolerance_ms,json=jitterToleranceMs,proto3" json:"jitter_tolerance_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1207,6 +1209,13 @@ func (x *Directive) GetShouldYieldUplink() bool {
 		return x.ShouldYieldUplink
 	}
 	return false
+}
+
+func (x *Directive) GetJitterToleranceMs() uint32 {
+	if x != nil {
+		return x.JitterToleranceMs
+	}
+	return 0
 }
 
 // Query asks which scheduler the receiver follows.
@@ -1559,7 +1568,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\rR\twireBytes\x12*\n" +
 	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\x12$\n" +
-	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\"\xd2\x05\n" +
+	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\"\x82\x06\n" +
 	"\tDirective\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
 	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +
@@ -1576,7 +1585,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x10should_take_over\x18\f \x01(\bR\x0eshouldTakeOver\x124\n" +
 	"\apermits\x18\r \x03(\v2\x1a.rackswarm.swarm.v1.PermitR\apermits\x12;\n" +
 	"\x1acompeting_bytes_per_second\x18\x0e \x01(\x04R\x17competingBytesPerSecond\x12.\n" +
-	"\x13should_yield_uplink\x18\x14 \x01(\bR\x11shouldYieldUplink\"\a\n" +
+	"\x13should_yield_uplink\x18\x14 \x01(\bR\x11shouldYieldUplink\x12.\n" +
+	"\x13jitter_tolerance_ms\x18\x1e \x01(\rR\x11jitterToleranceMs\"\a\n" +
 	"\x05Query\"(\n" +
 	"\bRedirect\x12\x1c\n" +
 	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xbf\x03\n" +

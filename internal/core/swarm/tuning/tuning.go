@@ -11,6 +11,8 @@ type Parameters struct {
 
 	// QueueDelayTarget is the queueing delay that the transfers into one rack may add to a link.
 	QueueDelayTarget time.Duration
+	// MaxJitterTolerance bounds the delay that imports take for jitter.
+	MaxJitterTolerance time.Duration
 	// QueueTimeShare is the share of its remaining download time that a rack keeps
 	// requested, beyond the base latency of the path.
 	QueueTimeShare float64
@@ -140,19 +142,20 @@ type Parameters struct {
 // GetDefaults returns the parameters of the product.
 func GetDefaults() *Parameters {
 	return &Parameters{
-		QueueDelayTarget: 2 * time.Millisecond,
-		QueueTimeShare:   0.1,
-		MaxQueueTime:     500 * time.Millisecond,
-		MinQueueTime:     250 * time.Millisecond,
-		StallQueueShare:  0.25,
-		CatchUpGain:      1.4,
-		SharedQuotaShare: 0.8,
-		PathGain:         1.6,
-		GroupBudgetGain:  4,
-		WindowReserve:    2,
-		InitialWindow:    6,
-		RateTimeConstant: 300 * time.Millisecond,
-		PeakTimeConstant: 2 * time.Second,
+		QueueDelayTarget:   2 * time.Millisecond,
+		MaxJitterTolerance: time.Second,
+		QueueTimeShare:     0.1,
+		MaxQueueTime:       500 * time.Millisecond,
+		MinQueueTime:       250 * time.Millisecond,
+		StallQueueShare:    0.25,
+		CatchUpGain:        1.4,
+		SharedQuotaShare:   0.8,
+		PathGain:           1.6,
+		GroupBudgetGain:    4,
+		WindowReserve:      2,
+		InitialWindow:      6,
+		RateTimeConstant:   300 * time.Millisecond,
+		PeakTimeConstant:   2 * time.Second,
 
 		LookaheadWordCount:        32,
 		MinUnreplicatedPieceCount: 4,
