@@ -44,6 +44,7 @@ Caps apply to measured racks, because they exist to protect links. With one labe
   The 1.45 is 7 s of survey: its trains across uplinks wait behind the rollout's plain TCP.
 - At 1 Gbit with 1 MiB pieces, 1.5 GB, 9 servers and hidden routers: 1.07 for one label, for own labels, and for correct ones. Trains showed 3.5 to 6.2 Gbit inside a rack and 1.2 across, so the ratio of 3 is near its limit there.
 - `cloud` took 1.16 and 1.16 with the survey, and 1.18 and 1.16 without. 24 machines in racks of their own under one label: 1.18 and 1.20. No server was moved.
+- `service/peak` (two sites, 400 MB, at a load above 300) slowed uploads 1.88 times with the survey, and 2.06 times without. Its labels are right, so no train is sent.
 - 13 generated networks (1 to 4 sites, racks of 1 to 7, 20 to 100 Mbit, seven kinds of wrong labels, no declared links): the 8 routed ones took 1.08 to 1.24. The 5 with hidden routers took 1.27 to 1.53.
   Each of those had a rack of one server, which a train cannot tell from a slow port, so its label stands.
 - 10,000 mocked servers in 1,000 racks under zone labels need under 4 probes each, in under 15 rounds. No real fleet above 39 wrongly labeled servers was run.
@@ -60,7 +61,7 @@ Caps apply to measured racks, because they exist to protect links. With one labe
 The mesh won in the simulator and was landed, and then lost with real processes: 1.19 to 1.32 against 1.21, and 1.48 against 1.24 with the slow origin. It was removed.
 Three guesses did not help it: equal queue budgets for all sources (1.24), preferring the origin's offers (1.22, 1.25), and one window for the pod's spine link (1.24).
 
-What stands between 1.21 and the 1.12 of pods that are labeled as a star of sites: the trees send one copy out of each pod, so the acknowledgments take 3% of each spine link, and a piece's three hops add about 0.5 s at each end.
+So `spine-pods` misses its limit of 1.2 by 1%, at any load. What stands between 1.21 and the 1.12 of pods that are labeled as a star of sites: the trees send one copy out of each pod, so the acknowledgments take 3% of each spine link, and a piece's three hops add about 0.5 s at each end.
 A fast origin could supply every pod itself, but its export quota follows its own recent rate, and stays at about one copy.
 
 With pods in two sites, the other site imported only from the pods, whose spine links were full: 1.37. It now imports from a seed at the spine too: 1.19 (simulated).
@@ -74,12 +75,14 @@ With pods in two sites, the other site imported only from the pods, whose spine 
 | Each set can be compared with 24 others at once | 89 trains crossed the uplinks in one round | Widths of 1, 3 and 12, within a site first |
 | Three far paths may split a label | 3% of correctly labeled mock fleets were split, with a third of all trains slowed at random | Each is measured twice: none of 500 |
 | Slow paths of sole nodes need no repetition | A lab test failed once: a server whose two trains were slow stayed alone | They are repeated, except in a flat site with one cluster |
+| A failed probe can be retried within the search | By reading: a dead server would delay each round by a timeout | Retries run once the result is out |
+| One wide search suits every flat site | 11 trains for each of 10,000 mocked servers, of which three in five have slow ports | Larger sets join first: under 4 |
 | A server with a slow port is just another member of its label | A model that tested the product saw two servers swap sites on a flat network; 37% of mock fleets had a wrong placement | Such servers are no evidence, and a site changes only with far paths: none of 1,000 |
 
 ## Not solved
 
 - A spine or a chain without delay whose routers are hidden. That needs concurrent trains.
-- A whole rack with a wrong site label is moved only if the routers are visible.
+- A whole rack with a wrong site label is moved only if the routers are visible. One generated network then took 1.15 instead of 1.23.
 - The survey does not dial back, so a site that admits no connection keeps its labels, unless the surveyor is in it.
 
 No test was replaced.

@@ -12,7 +12,7 @@ type neighbor struct {
 }
 
 // correctSites moves each cluster that has fewer routers towards a cluster of another site than towards
-// any of its own, and as many as that one has towards its own site. That is a whole rack with a wrong site label.
+// any of its own, and as many as that one has towards any of its own. That is a whole rack with a wrong site label.
 func correctSites(clusters []*cluster) {
 	sets := make([][]*node, len(clusters))
 	for index, current := range clusters {
@@ -36,7 +36,8 @@ func correctSites(clusters []*cluster) {
 	sites := make([]string, len(clusters))
 	for index, current := range clusters {
 		own, other := nearestOwn[index].hopCount, nearestOther[index]
-		if sites[index] = current.site; other.hopCount < own && own < math.MaxInt && other.hopCount == nearestOwn[other.index].hopCount {
+		isAsNearAsARack := slices.Contains([]int{other.hopCount, math.MaxInt}, nearestOwn[other.index].hopCount)
+		if sites[index] = current.site; other.hopCount < own && own < math.MaxInt && isAsNearAsARack {
 			sites[index] = clusters[other.index].site
 		}
 	}

@@ -176,14 +176,15 @@ func TestMislabeledServerJoinsTheOnlyRackOfItsSite(t *testing.T) {
 }
 
 func TestWholeRackWithAWrongSiteIsMoved(t *testing.T) {
-	for rackIndex := range 9 {
-		n := newNetwork(3, 1, 3, 4)
+	for index := range 12 {
+		rackCount, rackIndex := 2+index/6, index%6
+		n := newNetwork(3, 1, rackCount, 4)
 		n.siteRoundTrip = 20 * time.Millisecond
 		for _, current := range n.hosts[4*rackIndex:][:4] {
 			current.Location = topology.Location{Site: fmt.Sprint("s", (current.site+1)%3), Rack: "misplaced"}
 		}
 		n.runSurvey(t, 0)
-		n.requireRealRacks(t, "rack %d", rackIndex)
+		n.requireRealRacks(t, "rack %d, with %d in each site", rackIndex, rackCount)
 		require.Len(t, n.listPlacedNames(), 4)
 	}
 }
