@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -70,18 +69,11 @@ func TestHealthyServersFinishAmongGeneratedDegradations(t *testing.T) {
 }
 
 func TestHealthyServerAmongMixedDegradationsIsNearItsFloor(t *testing.T) {
-	const expectedFloors = 3.0
-	// Each seed has missed expectedFloors. Those with a higher limit still do.
-	for seed, maxFloors := range map[uint64]float64{
-		50: 3, 78: 3, 115: 3, 140: 3, 197: 3, 294: 3, 1088: 3, 1104: 3, 1150: 3, 1216: 3, 2063: 3, 2100: 5.5, 2319: 3, 2362: 4.5,
-	} {
+	// Each seed has missed the limit.
+	for _, seed := range []uint64{50, 78, 115, 140, 197, 294, 1088, 1104, 1150, 1216, 2063, 2100, 2319, 2362} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			floors := measureGeneratedDegradation(t, seed).Floors
-			require.LessOrEqual(t, floors, maxFloors)
-			if maxFloors > expectedFloors {
-				knownissue.ExpectFailure(t, fmt.Sprintf("the healthy servers take %.1f floors, expected at most %v", floors, expectedFloors), floors > expectedFloors)
-			}
+			require.LessOrEqual(t, measureGeneratedDegradation(t, seed).Floors, 3.0)
 		})
 	}
 }

@@ -84,5 +84,5 @@ func TestLargeRackThatServersJoinMeetsTheTarget(t *testing.T) {
 	f.runStep(scenario.Step{Action: "start", AfterFloors: 0.15})
 	f.waitForServers()
 	actual := max(f.measurements[0].Worst.PathBounds.Value, f.measurements[0].Worst.LatePathBounds.Value)
-	expectMissedTarget(t, "path bounds in the rack", actual, maxPathBounds, 1.4)
+	require.Less(t, actual, maxPathBounds, "path bounds in the rack")
 }

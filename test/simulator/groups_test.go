@@ -108,9 +108,9 @@ func (f testFleet) setMembership(unlistedPatterns ...string) {
 func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
 	scaledRacks := []string{"s?-r1?-*", "s?-r2?-*"}
 	for _, test := range []struct {
-		isGrowing, isKnownIssue bool
-		seed                    uint64
-	}{{true, false, 1}, {true, true, 2}, {true, false, 3}, {false, false, 1}} {
+		isGrowing bool
+		seed      uint64
+	}{{true, 1}, {true, 2}, {true, 3}, {false, 1}} {
 		isGrowing := test.isGrowing
 		t.Run(fmt.Sprint("isGrowing=", isGrowing, ",seed=", test.seed), func(t *testing.T) {
 			t.Parallel()
@@ -138,9 +138,6 @@ func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
 			require.Less(t, last.RackIngressCopies, 1.15)
 			require.Less(t, last.SiteIngressCopies, 1.15)
 			const maxEarlyFloors = 1.4 // The site triples, and its new racks are served first.
-			if test.isKnownIssue {
-				expectMissedTarget(t, "floors of the earlier racks", f.measurements[0].Floors, maxEarlyFloors, 1.5)
-			}
 			require.Less(t, f.measurements[0].Floors, maxEarlyFloors)
 		})
 	}

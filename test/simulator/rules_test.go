@@ -34,6 +34,10 @@ func getSingleCopyBounds(measurements []Measurement) float64 { return measuremen
 func getLastFloors(measurements []Measurement) float64 {
 	return measurements[len(measurements)-1].Floors
 }
+func getPathBounds(measurements []Measurement) float64 {
+	worst := measurements[len(measurements)-1].Worst
+	return max(worst.PathBounds.Value, worst.LatePathBounds.Value)
+}
 func getRackCopies(measurements []Measurement) float64 { return measurements[0].RackIngressCopies }
 
 func getSiteCopies(measurements []Measurement) float64 { return measurements[0].SiteIngressCopies }
@@ -70,7 +74,7 @@ var (
 
 var ruleCases = map[string]ruleCase{
 	"rarest piece first":                   {"LookaheadWordCount=0", "network/origin-one-uplink", nil, getFirstBounds, 1.3},
-	"site link windows":                    {"PathGain=100", "wide", []string{`topology.relative_rates = { "s1:s2" = 0.1, "s1:s3" = 0.3 }`}, getFirstBounds, 1.25},
+	"site link windows":                    {"PathGain=100", "wide", []string{`topology.relative_rates = { "s1:s2" = 0.05, "s1:s3" = 0.3 }`}, getFirstBounds, 1.25},
 	"queue follows the remaining time":     {"QueueTimeShare=0", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
 	"queue and timeouts follow stalls":     {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
 	"a sole holder is not its site's copy": {"MinUnreplicatedPieceCount=1000000", "network/sole-holder", nil, getLastBounds, 1.55},
@@ -80,7 +84,7 @@ var ruleCases = map[string]ruleCase{
 	"a blocked rack is bypassed":           {"OverdueTime=1h", "faults/holder-throttled", []string{twoSites, `timeout = "2h"`}, getLastFloors, 2},
 	"offers are requested early":           {"OfferLeadTime=0s", "topology/chain", nil, getFirstBounds, 1.19},
 	"congested racks add importers":        {"MaxFlowCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"slow ports keep requests in flight":   {"MinRequestCount=2", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"mixed ports add neighbors":            {"MaxNeighborCount=4", "cloud/mixed-ports", []string{"topology.servers_per_rack = 24", `release.size = "150MB"`}, getPathBounds, 1.2},
 	"duplicates wait":                      {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
 	"late transfers are replaced":          {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
 	"standbys take over":                   {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},

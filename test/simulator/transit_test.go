@@ -88,7 +88,7 @@ func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
 	f.publishVersion("v1")
 	f.waitForServers()
 	actual := f.measurements[0].Worst.SiteLinkCopies
-	expectMissedTarget(t, "copies on "+actual.Name, actual.Value, maxLinkCopies, 1.9)
+	require.Less(t, actual.Value, maxLinkCopies, "copies on %s", actual.Name)
 }
 
 func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {

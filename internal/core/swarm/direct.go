@@ -183,7 +183,7 @@ func (n *Node) checkTrialGrowth() {
 
 func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 	switch d := &n.direct; {
-	case regularRate > 0 && n.mustYieldUplink():
+	case regularRate > 0 && n.mustYieldUplink(regularRate):
 		n.deactivateDirectImport()
 		d.trialAt = time.Time{}
 	case d.isActive && directRate > minDirectGain*max(regularRate, d.baselineRate) && n.completesDirectPieces(directRate, d.backoff):
@@ -204,10 +204,11 @@ func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 	}
 }
 
-// mustYieldUplink reports whether this node's direct imports would only slow the rack peer that supplies it.
-// A healthy server among slow peers is suspected too, but reaches all of them.
-func (n *Node) mustYieldUplink() bool {
-	return n.shouldYieldUplink && n.isSchedulerResponsive(n.now) && slices.ContainsFunc(n.neighbors, n.isUnreachableNeighbor)
+// mustYieldUplink reports whether this node's direct imports would only slow the rack peer that supplies it at regularRate.
+// A healthy server among slow peers is suspected too, but reaches all of them, and gets next to nothing.
+func (n *Node) mustYieldUplink(regularRate float64) bool {
+	isSupplied := regularRate > slowRateShare/2*float64(n.uplinkCapacity) || slices.ContainsFunc(n.neighbors, n.isUnreachableNeighbor)
+	return isSupplied && n.shouldYieldUplink && n.isSchedulerResponsive(n.now)
 }
 
 // completesDirectPieces reports whether directRate delivers a piece within backoff, which grows with each failed trial. Many servers
@@ -227,7 +228,7 @@ func (n *Node) isSupplySlow(regularRate, missingBytes float64) bool {
 		maxLatency, rateShare = max(maxLatency, tuning.ScaleDuration(d.leaseLatency, n.Tuning.LateFactor)), stalledRateShare
 	}
 	switch {
-	case d.wasBlocked || missingBytes < regularRate*n.Tuning.ProgressTimeout.Seconds():
+	case d.wasBlocked || missingBytes < regularRate*n.Tuning.ProgressTimeout.Seconds() || n.isLimitedByOwnPort():
 		return false
 	case regularRate <= rateShare*float64(n.uplinkCapacity) && n.now.After(d.nextLeaseDueAt),
 		regularRate <= slowRateShare*float64(n.uplinkCapacity) && n.hasFailingLease():

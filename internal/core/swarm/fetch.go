@@ -91,7 +91,7 @@ func (n *Node) finishFetch(event FetchFinished) {
 	}
 	switch {
 	case f.neighbor != nil:
-		n.updateNeighborHealth(f, event.Outcome)
+		n.updateNeighborHealth(f, event)
 	case f.remote != nil:
 		n.finishDirectFetch(f, event.Outcome)
 	case event.Outcome == OutcomeStored:
@@ -111,13 +111,16 @@ func (n *Node) finishFetch(event FetchFinished) {
 	}
 }
 
-func (n *Node) updateNeighborHealth(f *fetch, outcome Outcome) {
+func (n *Node) updateNeighborHealth(f *fetch, event FetchFinished) {
 	r := f.neighbor
 	r.fetchCount--
-	switch outcome {
+	switch event.Outcome {
 	case OutcomeStored:
+		if holding := r.findHolding(f.content); n.extraNeighborCount > 0 && holding != nil && !holding.IsIncomplete() {
+			n.haveAt = n.now // before another subscriber of r requests the same piece
+		}
 		f.content.suppliedAt = n.now
-		n.observeNeighborLatency(r, n.now.Sub(f.startedAt), f.content.getPieceBytes())
+		n.observeNeighborLatency(r, n.now.Sub(f.startedAt), event.QueueDelay, f.content.getPieceBytes())
 		if !f.isLate && r.failureCount > 0 {
 			r.failureCount = 0
 			n.requestReport()

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -146,4 +147,30 @@ func TestSoleSupplierMayTakeLongerThanEarlierPieces(t *testing.T) {
 	require.Zero(t, n.node.findNeighbor("a1-x").failureCount)
 	n.advanceTime(time.Second, "a1-x")
 	require.Positive(t, n.node.findNeighbor("a1-x").failureCount)
+}
+
+func TestLeaseBudgetCoversOnlyALongQueueAtThePorts(t *testing.T) {
+	const leaseBudgetBytes = 1000
+	measureBudget := func(portDelay time.Duration) int {
+		n := startDownload("a1-x", "a2-x")
+		n.receiveHave("a1-x", 0, 1, 2, 3)
+		for range 4 {
+			n.deliverEvent(FetchFinished{Transfer: n.node.fetches[0].Transfer, WireBytes: testPieceBytes, QueueDelay: portDelay})
+		}
+		n.takeFetches()
+		n.node.executeLease(buildTransfer("a2-x", 9), leaseBudgetBytes)
+		return n.node.actions[len(n.node.actions)-1].(FetchPiece).QueueBudgetBytes //nolint:forcetypeassert // A panic fails the test.
+	}
+	require.Equal(t, leaseBudgetBytes, measureBudget(time.Millisecond))
+	require.Greater(t, measureBudget(50*time.Millisecond), 4*leaseBudgetBytes)
+}
+
+func TestStarvedNodeRenewsTheSubscriptionOfASilentNeighbor(t *testing.T) {
+	n := startDownload("a1-x", "a2-x")
+	n.receiveHave("a1-x")
+	takeActions[SendMessage](n)
+	n.advanceTime(10 * time.Second)
+	require.True(t, slices.ContainsFunc(takeActions[SendMessage](n), func(sent SendMessage) bool {
+		return sent.Peer == "a1-x" && sent.Message.GetSubscribe() != nil && !sent.Message.GetSubscribe().GetIsCancelled()
+	}))
 }

@@ -23,15 +23,14 @@ const maxUnannouncedBytes = 2 << 20
 // maxStrideCount is how many replacements of a neighbor keep its distance. Later ones are consecutive, so that all members are tried.
 const maxStrideCount = 3
 
-// minJoinerLagBytes is the least lag at which a neighbor counts as far behind.
-const minJoinerLagBytes = 1 << 30
-
 // neighborhood is the part of a Node that exchanges holdings with its rack peers.
 type neighborhood struct {
 	neighbors      []*neighbor
 	subscribers    []string
 	forSubscribers changeLog
 	haveAt         time.Time
+	// extraNeighborCount is added to Tuning.NeighborCount until the downloads end.
+	extraNeighborCount int
 }
 
 // A neighbor is a rack peer whose holdings this node subscribes to.
@@ -47,6 +46,8 @@ type neighbor struct {
 	failureCount int // consecutive fetches that failed or were late
 	retryAt      time.Time
 	latency      time.Duration // moving average; zero until a fetch completes
+	pieceTime    time.Duration // that each queued fetch adds to the latency; likewise
+	completedAt  time.Time     // of the latest fetch
 }
 
 func (r *neighbor) findHolding(c *content) *pieceset.Holding {
@@ -94,12 +95,51 @@ func (n *Node) chooseNeighbors() []string {
 				skipCount++
 			}
 		}
+		// Multiples of the golden ratio spread any number of distances evenly over the rack.
+		for slot := range n.extraNeighborCount {
+			_, share := math.Modf(float64(slot+1) * math.Phi)
+			for offset := range members {
+				name := members[(ownIndex+int(share*float64(len(members)))+offset)%len(members)].Name
+				if name != n.Self.Name && !slices.Contains(visited, name) {
+					visited = append(visited, name)
+					break
+				}
+			}
+		}
 		chosen = append(chosen, visited...)
 	}
 	return chosen
 }
 
-// canSupply is false once r is known to fail or to lack c, or is silent or far behind with
+// updateNeighborCount adds neighbors while fetches wait for ports, and the node and its neighbors drift apart. Among ports of
+// different rates, a few fixed neighbors supply less than a fast port receives, and leave other ports idle.
+func (n *Node) updateNeighborCount() {
+	if len(n.downloads) == 0 {
+		n.extraNeighborCount = 0
+	}
+	for _, c := range n.downloads {
+		// Each neighbor adds requests, so large pieces allow fewer.
+		maxExtraCount := max(min(n.Tuning.MaxNeighborCount, int(n.Tuning.MaxRequestedBytes/c.getPieceBytes()))-n.Tuning.NeighborCount, 1)
+		switch {
+		case !n.direct.trialAt.IsZero(): // the supply is slow, and other rack peers cost no uplink
+			n.extraNeighborCount = max(n.extraNeighborCount, maxExtraCount)
+		case n.typicalLatency >= c.pieceInterval: // a fetch is in flight most of the time
+			lag := n.computeSpread(c) - 2*n.Tuning.HaveInterval
+			n.extraNeighborCount = max(n.extraNeighborCount, min(int(lag/n.Tuning.CheckInterval), maxExtraCount))
+		}
+	}
+}
+
+// computeSpread returns the download time of c between the first and the last of the node and its neighbors.
+func (n *Node) computeSpread(c *content) time.Duration {
+	counts := []uint{c.Pieces.Count()}
+	for _, r := range n.listSuppliers(c) {
+		counts = append(counts, r.findHolding(c).Pieces.Count())
+	}
+	return time.Duration(slices.Max(counts)-slices.Min(counts)) * c.pieceInterval
+}
+
+// canSupply is false once r is known to fail or to lack c, or is silent with
 // nothing to give. Each skipped member lengthens that timeout, since the whole rack may be waiting.
 func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 	if r == nil {
@@ -107,14 +147,12 @@ func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 	}
 	holding := r.findHolding(c)
 	switch {
-	case r.failureCount > 0 || !r.resubscribeAt.IsZero() || n.isSlowNeighbor(r):
+	case r.failureCount > 0 || !r.resubscribeAt.IsZero():
 		return false
 	case holding != nil && !holding.Covers(&c.Request): // The search passes, and subscribes to, every member that may import a piece for this node.
 		return false
 	case holding == nil && r.inventory.HasSnapshot():
 		return n.now.Sub(c.startedAt) < n.Tuning.ReadyTimeout/2
-	case holding != nil && c.Pieces.IsSuperSet(holding.Pieces) && holding.Pieces.Count()+max(uint(minJoinerLagBytes/c.getPieceBytes()), c.Pieces.Len()/8) < c.Pieces.Count():
-		return false
 	}
 	timeout := time.Duration(1+skipCount) * max(n.computeTimeout(), tuning.ScaleDuration(c.pieceInterval, n.Tuning.LateFactor))
 	return min(n.now.Sub(r.heardAt), n.now.Sub(c.startedAt)) < timeout || (holding != nil && c.needsAnyOf(holding.Pieces))
@@ -148,6 +186,10 @@ func (n *Node) updateSubscriptions() {
 			n.sendSubscribe(name, false)
 		} else if !current.resubscribeAt.IsZero() && !n.now.Before(current.resubscribeAt) {
 			current.resubscribeAt = n.now.Add(n.Tuning.MaxBackoff)
+			n.sendSubscribe(name, false)
+		} else if n.direct.isActive && current.resubscribeAt.IsZero() && n.now.Sub(current.heardAt) > n.Tuning.SessionTimeout {
+			// A neighbor whose own dial to this node has failed has ended the subscription, without any notice.
+			current.heardAt = n.now
 			n.sendSubscribe(name, false)
 		}
 	}

@@ -169,7 +169,7 @@ func (n *Node) applyEvent(event Event) {
 			n.sendHolderHeartbeats()
 			n.checkFetches()
 			n.checkStarvation()
-			n.updateRequestBias()
+			n.updateNeighborCount()
 			n.checkDirectImport()
 			n.updateSubscriptions()
 		}

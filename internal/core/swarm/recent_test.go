@@ -14,7 +14,6 @@ func TestRecentPiecesOfFastNeighborAreFetchedFirst(t *testing.T) {
 	const pieceCount, piecesPerTick, tickCount = 1000, 4, 50
 	for pieceBytes, isRecentExpected := range map[uint64]bool{1 << 20: true, 256 << 10: false} {
 		n := startDownload("a1-x")
-		n.node.Tuning.MaxRequestBias = 0 // further requests would only queue at the scripted neighbor
 		n.deliverEvent(ContentAdded{Content: testContent, PieceCount: pieceCount, SizeBytes: int64(pieceCount * pieceBytes), IsDownloading: true})
 		for first := 0; first < tickCount*piecesPerTick; first += piecesPerTick {
 			holdings := &swarmpb.Holdings{Content: uint64(testContent), Runs: pieceset.Encode(slices.Values([]int{first, first + 1, first + 2, first + 3}))}

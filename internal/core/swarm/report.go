@@ -126,9 +126,10 @@ func (n *Node) flushReport() {
 	if n.isReportRequested || n.reportInterval < n.Tuning.IdleInterval || len(n.downloads) == 0 || n.needsSnapshot {
 		report.Have = n.drainChanges(&n.forScheduler)
 	}
+	report.HasWorkingNeighbor = slices.ContainsFunc(n.neighbors, n.isPrompt)
 	reportsUnreachable := len(n.neighbors) > 1 // The sole report of a rack of two would suspect a server that is starting.
 	for _, r := range n.neighbors {
-		if (r.failureCount > 0 || (reportsUnreachable && n.isUnreachableNeighbor(r))) && len(n.downloads) > 0 {
+		if (r.failureCount > 0 || n.isLateNeighbor(r) || (reportsUnreachable && n.isUnreachableNeighbor(r))) && len(n.downloads) > 0 {
 			report.FailingPeers = append(report.FailingPeers, r.name)
 		}
 	}
@@ -211,6 +212,6 @@ func (n *Node) executeLease(transfer Transfer, queueBudgetBytes int) {
 	case n.findFetch(transfer) >= 0 || len(n.fetches) >= 2*scheduler.MaxWindow:
 		n.addResult(transfer, &swarmpb.Result{Status: swarmpb.Status_STATUS_BUSY})
 	default:
-		n.startFetch(c, transfer.Piece, transfer.Peer, nil, queueBudgetBytes)
+		n.startFetch(c, transfer.Piece, transfer.Peer, nil, queueBudgetBytes+n.computePortBudget(c))
 	}
 }

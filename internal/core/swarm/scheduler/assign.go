@@ -115,7 +115,7 @@ func (p *pass) isBelowImportShare(state *rackContent) bool {
 			siteCount++
 		}
 	}
-	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && !state.isBlocked &&
+	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && p.canRelay(state) &&
 		(!p.isBehind(state) || p.keepsPace(state))
 }
 
@@ -148,14 +148,11 @@ func (p *pass) hasIngressRoom(state *rackContent) bool {
 // leaseNewPiece leases to a rack a piece from a rack with unreplicated pieces, or from another site.
 func (p *pass) leaseNewPiece(state *rackContent) bool {
 	previousCount := state.coveredCount
-	isLeased := p.canImport(p.content, state) && (p.leaseFromRack(state, true) || p.acceptOffer(state))
+	canImport := p.canImport(p.content, state)
+	// A rack without the best delta base gets what the others leave of a seed in its own site, which costs no site link.
+	isLeased := ((canImport || !p.hasBestBase(&state.receiver)) && p.leaseFromRack(state, true)) || (canImport && p.acceptOffer(state))
 	state.backlogPieceCount += int(state.coveredCount - previousCount)
 	return isLeased
-}
-
-// leaseFromRack leases to a rack one piece from another rack of the site, whose hasUnreplicatedPieces is as given.
-func (p *pass) leaseFromRack(state *rackContent, hasUnreplicatedPieces bool) bool {
-	return p.leaseFromEligibleRack(state, func(other *rackContent) bool { return other.hasUnreplicatedPieces == hasUnreplicatedPieces })
 }
 
 // leaseFromIdleRack leases to a rack one piece from a complete rack that sends nothing. A window
@@ -174,6 +171,11 @@ func (p *pass) leaseBeyondWindow(state *rackContent) bool {
 
 func (state *rackContent) isIdleSeed() bool {
 	return state.hasSeed && !state.isBlocked && state.rack.egress.transferCount == 0
+}
+
+// leaseFromRack leases to a rack one piece from another rack of the site, whose hasUnreplicatedPieces is as given.
+func (p *pass) leaseFromRack(state *rackContent, hasUnreplicatedPieces bool) bool {
+	return p.leaseFromEligibleRack(state, func(other *rackContent) bool { return other.hasUnreplicatedPieces == hasUnreplicatedPieces })
 }
 
 func (p *pass) leaseFromEligibleRack(state *rackContent, isEligible func(*rackContent) bool) bool {

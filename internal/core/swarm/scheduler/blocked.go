@@ -23,6 +23,7 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 	}
 	for _, state := range c.racks {
 		state.isSlow = state.IsDownloading && s.hasSlowIngress(c, state)
+		state.isLate = state.isSlow || (state.IsDownloading && s.isLateRack(c, state))
 	}
 	hasOtherCopy := slices.ContainsFunc(c.sites, func(remote *groupContent) bool { return remote.HasSeed || remote.Pieces.IsSuperSet(c.samples[0]) })
 	for _, state := range c.racks {

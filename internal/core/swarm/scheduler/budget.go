@@ -32,9 +32,6 @@ const (
 // while the rate follows it. Against traffic that does not back off, the rate does not follow.
 type queueBudget struct {
 	raisedBytes float64 // replaces the normal budget if it is larger
-	// estimatedBytes does so too for a new rack, until estimatedUntil.
-	estimatedBytes float64
-	estimatedUntil time.Time
 
 	roundStartedAt  time.Time
 	roundStartBytes float64
@@ -49,7 +46,7 @@ type queueBudget struct {
 }
 
 func (b *queueBudget) getBytes(ingress *window) float64 {
-	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, b.estimatedBytes, minBudgetBytes)
+	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minBudgetBytes)
 }
 
 // checkRound is called once per CheckInterval.

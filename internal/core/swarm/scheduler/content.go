@@ -185,8 +185,7 @@ func (s *Scheduler) refreshContent(c *content) {
 		}
 	}
 	c.updatePriority()
-	c.detectOutpacedRacks()
-	c.recordLateStarts()
+	s.recordLateStarts(c)
 	s.updateDemand(c)
 }
 
@@ -199,12 +198,42 @@ func (s *Scheduler) checkContents() {
 		if c.isActive {
 			for _, state := range c.racks {
 				state.isStale = state.isStale || state.hasUnresolvedSuspect
-				s.checkSlowMembers(c, state)
+				s.checkLateMembers(c, state)
 			}
 			s.checkBlockedRacks(c)
 			s.checkStripes(c)
 		}
 		s.checkDemand(c)
 		s.checkEntryRole(c)
+	}
+}
+
+// recordLateStarts sets the lateStartCount of the racks and groups that have just begun to download c.
+// They would otherwise go first until they have caught up, at the expense of all others.
+func (s *Scheduler) recordLateStarts(c *content) {
+	leadCount := uint(0)
+	for _, state := range c.racks {
+		if state.IsDownloading {
+			leadCount = max(leadCount, uint(state.importCount))
+		}
+		if state.IsDownloading && s.now.Sub(s.startedAt) < s.Tuning.StallTimeout { // A new scheduler has counted no imports.
+			leadCount = max(leadCount, state.Pieces.Count())
+		}
+	}
+	recordStart := func(r *receiver) {
+		if r.IsDownloading && !r.hasStarted {
+			r.hasStarted, r.lateStartCount = true, leadCount-min(leadCount, r.Pieces.Count())
+		}
+	}
+	for _, state := range c.racks {
+		if state.isLate && len(state.importers) > 0 && state.importers[0].imports.succeededAt.IsZero() { // a new member replaces the slow ones
+			state.hasStarted = false
+		}
+		recordStart(&state.receiver)
+	}
+	for _, state := range c.sites {
+		if state.isSibling {
+			recordStart(&state.receiver)
+		}
 	}
 }

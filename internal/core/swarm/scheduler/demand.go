@@ -176,12 +176,11 @@ func (c *content) classifyImport(t *transfer) importKind {
 	}
 }
 
-// checkDemand widens the search for sources and importers if the regular ones are silent or slow.
+// checkDemand widens the search for sources if the regular ones are silent or slow.
 func (s *Scheduler) checkDemand(c *content) {
 	var missingCount uint
 	for _, state := range c.racks {
 		missingCount += state.countMissingPieces()
-		state.checkImporters(s.now, s.Tuning.StallTimeout)
 	}
 	c.checkStall(s.now, missingCount > 0, s.Tuning.StallTimeout)
 	s.checkRelays(c)
@@ -195,7 +194,7 @@ func (s *Scheduler) checkDemand(c *content) {
 	}
 	c.bypass.checkRate(s.now, s.Tuning.StallTimeout, missingCount)
 	for _, state := range c.racks {
-		if state.IsDownloading && (c.bypass.activatedAt.Equal(s.now) || state.importerBypass.activatedAt.Equal(s.now)) {
+		if state.IsDownloading && c.bypass.activatedAt.Equal(s.now) {
 			state.rack.ingress.addTrialSlots()
 		}
 	}

@@ -49,6 +49,7 @@ type flowCounts map[string]int
 // A gatewayCost orders the members that could be one end of a transfer. Earlier fields take precedence.
 type gatewayCost struct {
 	failureCount  int  // consecutive
+	isLate        bool // another member would complete the transfer far sooner
 	excessCount   int  // transfers beyond its share, or its flow's
 	isIdleFlow    bool // no transfer runs between the two ends
 	isNewFlow     bool // the two ends need a handshake
@@ -69,6 +70,7 @@ func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewaySha
 func (c gatewayCost) compare(other gatewayCost) int {
 	return cmp.Or(
 		cmp.Compare(c.failureCount, other.failureCount),
+		compareTrueFirst(!c.isLate, !other.isLate),
 		cmp.Compare(c.excessCount, other.excessCount),
 		compareTrueFirst(!c.isIdleFlow, !other.isIdleFlow),
 		compareTrueFirst(!c.isNewFlow, !other.isNewFlow),
@@ -84,11 +86,15 @@ func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 		flowShare = 1
 	}
 	maxPortLoad := p.computeMaxPortLoad(state, t)
+	deadline := time.Duration(math.MaxInt64)
+	for _, h := range state.importers {
+		deadline = min(deadline, p.computeDeadline(t, h.importDelay))
+	}
 	var best *member
 	var lowestCost gatewayCost
 	for _, h := range state.importers {
 		cost := computeGatewayCost(&h.imports, h.importCounts, t.sourceName, gatewayShareGain*windowSize/float64(len(state.importers)), flowShare)
-		if maxPortLoad < math.MaxInt {
+		if cost.isLate = h.importDelay > deadline; maxPortLoad < math.MaxInt {
 			cost.excessCount = max(p.computePortLoad(h.member)-maxPortLoad, 0)
 		}
 		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && h.NeedsPiece(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {

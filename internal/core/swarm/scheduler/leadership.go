@@ -69,6 +69,9 @@ func (s *Scheduler) checkOwnUplink() {
 		return
 	}
 	s.uplinkCheckAt = s.now.Add(s.Tuning.StallTimeout)
+	if !self.lateUntil.IsZero() && !self.hasWorkingNeighbor && len(s.standbys) > 0 { // the same holds for a slow port
+		s.getDirective(s.standbys[0]).ShouldTakeOver = true
+	}
 	countNewBytes := func(r *rack) float64 { return r.ingress.totalBytes - r.checkedBytes }
 	index := slices.IndexFunc(s.standbys, func(m *member) bool {
 		return m.rack.ingress.latency > s.Tuning.MaxQueueTime && countNewBytes(m.rack) > minRateRatio*(countNewBytes(self.rack)+m.rack.ingress.lastBytes)

@@ -22,25 +22,26 @@ const activePeriod = 2 * time.Second
 type member struct {
 	topology.Member
 
-	rack              *rack
-	rank              uint64
-	inventory         pieceset.Inventory
-	imports, uploads  port
-	importDelay       time.Duration // from the start of its latest lease until that completed or was late
-	importCounts      flowCounts
-	hasHadImportTrial bool
-	newImportCount    int // running imports of pieces that are new to the site
+	rack             *rack
+	rank             uint64
+	inventory        pieceset.Inventory
+	imports, uploads port
+	importDelay      time.Duration // from the start of its latest lease until that completed or was late
+	importCounts     flowCounts
+	newImportCount   int // running imports of pieces that are new to the site
 
-	isResponsive    bool
-	silentAt        time.Time // when it stops being responsive
-	announceAt      time.Time
-	failingPeers    []*member         // according to its latest report
-	starvedContents []uint64          // likewise
-	permitRequests  []*swarmpb.Permit // likewise, less those granted since
-	caps            *swarmpb.Caps     // of its newest record, or nil
+	isResponsive       bool
+	silentAt           time.Time // when it stops being responsive
+	announceAt         time.Time
+	holdingsAt         time.Time         // of its latest report that included its progress
+	failingPeers       []*member         // according to its latest report
+	hasWorkingNeighbor bool              // likewise
+	starvedContents    []uint64          // likewise
+	permitRequests     []*swarmpb.Permit // likewise, less those granted since
+	caps               *swarmpb.Caps     // of its newest record, or nil
 	// suspectedAt is when it became unresponsive or was reported as failing, or zero.
 	suspectedAt   time.Time
-	slowUntil     time.Time // zero unless it cannot follow its rack
+	lateUntil     time.Time // zero unless it will complete far later than its rack
 	demotionCount int
 
 	directive      *swarmpb.Directive // pending, or nil
@@ -80,9 +81,13 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 		return
 	}
 	m.silentAt = now.Add(DecodeDuration(report.GetIntervalMs(), s.Tuning.IdleInterval) + s.Tuning.MinTimeout)
+	if have != nil || DecodeDuration(report.GetIntervalMs(), s.Tuning.IdleInterval) < s.Tuning.IdleInterval {
+		m.holdingsAt = now
+	}
 	if have.GetIsSnapshot() {
 		s.invalidateRack(m.rack)
 	}
+	m.hasWorkingNeighbor = report.GetHasWorkingNeighbor()
 	s.updateHealth(m, true, report.GetFailingPeers())
 	s.setStarvedContents(m, report.GetStarvedContents())
 	s.setPermitRequests(m, report.GetPermitRequests())
@@ -127,16 +132,16 @@ func (s *Scheduler) updateHealth(reporter *member, isResponsive bool, failingNam
 	s.updateSuspects(reporter.rack)
 }
 
-// listCredibleReports returns the peers that m reports, unless m cannot fetch from outside its rack either.
+// listCredibleReports returns the peers that m reports, unless m is late itself, or cannot fetch from outside its rack either.
 func (m *member) listCredibleReports(now time.Time) []*member {
-	if m.imports.failureCount > 1 && now.Sub(m.imports.failedAt) < failedImporterPeriod {
+	if !m.lateUntil.IsZero() || (m.imports.failureCount > 1 && now.Sub(m.imports.failedAt) < failedImporterPeriod) {
 		return nil
 	}
 	return m.failingPeers
 }
 
 // updateSuspects suspects the unresponsive members of r, and those that enough others report.
-// A slow member finds its neighbors slow too, so a suspect's own reports do not count.
+// A slow member finds its neighbors slow too, so a suspect's own reports count only if some neighbor works for it.
 func (s *Scheduler) updateSuspects(r *rack) {
 	r.suspectsUpdatedAt = s.now
 	reportCounts := map[*member]int{}
@@ -146,12 +151,14 @@ func (s *Scheduler) updateSuspects(r *rack) {
 		}
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(r.members), func(a, b *member) int { return reportCounts[b] - reportCounts[a] }) {
-		if m.isResponsive && m.slowUntil.IsZero() && (reportCounts[m] == 0 || (reportCounts[m] < failureQuorum && !s.acceptsSoleReport(m) && !m.failsServingPeer())) {
+		if m.isResponsive && m.lateUntil.IsZero() && (reportCounts[m] == 0 || (reportCounts[m] < failureQuorum && !s.acceptsSoleReport(m))) {
 			m.suspectedAt = time.Time{}
 			continue
 		}
 		for _, failing := range m.listCredibleReports(s.now) {
-			reportCounts[failing]--
+			if !m.hasWorkingNeighbor {
+				reportCounts[failing]--
+			}
 		}
 		if m.suspectedAt.IsZero() {
 			m.suspectedAt = s.now
@@ -163,6 +170,12 @@ func (s *Scheduler) updateSuspects(r *rack) {
 		}
 	}
 	s.invalidateRack(r)
+}
+
+// shouldYieldUplink reports whether m is suspected but supplied by its rack, for which a healthy member is importing.
+func (m *member) shouldYieldUplink() bool {
+	return !m.isHealthy() && m.hasWorkingNeighbor &&
+		slices.ContainsFunc(m.rack.members, func(other *member) bool { return other.isHealthy() && other.imports.transferCount > 0 })
 }
 
 // acceptsSoleReport reports whether one report suffices to suspect m, because only one rack peer shares a
@@ -191,7 +204,7 @@ func (s *Scheduler) checkMembers() {
 			s.updateSuspects(r)
 		}
 		for _, m := range slices.Clone(r.members) {
-			s.expireSlowMember(m)
+			s.expireLateMember(m)
 			m.imports.checkTrial(s.now, s.Tuning)
 			m.uploads.checkTrial(s.now, s.Tuning)
 			if m.isResponsive && s.now.After(m.silentAt) {

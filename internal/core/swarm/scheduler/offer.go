@@ -124,6 +124,7 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*groupContent) bo
 			if isNeeded && (best == nil || cmp.Or(
 				compareTrueFirst(remote.isNearest == prefersNearest, best.isNearest == prefersNearest),
 				compareTrueFirst(!remote.relayMonitor.isBypassed, !best.relayMonitor.isBypassed),
+				p.compareBypassingSites(remote.site, best.site),
 				p.compareStripes(remote, offer.piece, best, best.offers[bestIndex].piece),
 				compareTrueFirst(state.sourceCounts[offer.sourceName] > 0, state.sourceCounts[best.offers[bestIndex].sourceName] > 0),
 				cmp.Compare(remote.site.link.estimateWait(state.expectedSize), best.site.link.estimateWait(state.expectedSize)),

@@ -111,10 +111,9 @@ func (s *Scheduler) hasSlowIngress(c *content, state *rackContent) bool {
 // During a bypass, a slow path leaves the rack's window to the others.
 func (p *pass) hasPathRoom(state *rackContent, from supplier) bool {
 	used := state.getPath(from)
-	isLimited := p.bypass.isActive && !state.importerBypass.isActive && used.isSlowerThan(p.now, p.Tuning.OverdueTime)
-	if relay := p.findGroup(from.site); relay != nil && relay.relayMonitor.isBypassed {
-		isLimited = isLimited || used.isSlowerThan(p.now, p.Tuning.ProgressTimeout)
-	}
+	relay := p.findGroup(from.site)
+	isBypassing := p.bypass.isActive || (relay != nil && relay.relayMonitor.isBypassed)
+	isLimited := isBypassing && used.isSlowerThan(p.now, p.Tuning.OverdueTime)
 	return used.hasRoom(p.now) && (!isLimited || float64(used.transferCount) < p.Tuning.WindowReserve)
 }
 
@@ -190,24 +189,6 @@ func (s *Scheduler) cancelOverdueImports() {
 	s.cancelSlowImports(minAge, func(t *transfer) bool {
 		return slices.ContainsFunc(t.content.racks, func(waiter *rackContent) bool { return s.hasFasterPath(waiter, t) })
 	})
-}
-
-// cancelExcessImports cancels the newest leases of a rack whose window has shrunk far below their
-// number. They would occupy the windows of their sources and links until the slow rack gets to them.
-func (s *Scheduler) cancelExcessImports() {
-	for _, r := range s.racks {
-		keptCount := max(r.ingress.computeSize(), s.Tuning.InitialWindow)
-		if float64(r.ingress.transferCount) <= s.Tuning.LateFactor*keptCount {
-			continue
-		}
-		s.cancelTransfers(func(t *transfer) bool {
-			if t.importer == nil || t.importer.rack != r || !t.lateAt.IsZero() {
-				return false
-			}
-			keptCount--
-			return keptCount < 0
-		})
-	}
 }
 
 // cancelSlowImports cancels the leases of at least minAge that isSlow selects, and backs off their paths.

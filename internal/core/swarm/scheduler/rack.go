@@ -20,7 +20,6 @@ type rack struct {
 	ingress, egress   window
 	flowCount         float64 // pairs of servers over which it spreads its imports
 	groupImportCount  int     // running imports from other groups of the site
-	hasFilledWindow   bool    // the ingress has been full
 	checkedBytes      float64 // ingress.totalBytes at the latest checkOwnUplink
 	suspectsUpdatedAt time.Time
 	budget            queueBudget
@@ -41,7 +40,6 @@ func (r *rack) computeExportQuota() float64 {
 // sampleWindows is called after the pass of each check, when no window that could be filled has room.
 func (s *Scheduler) sampleWindows() {
 	for _, r := range s.racks {
-		s.estimateNewRack(r)
 		r.budget.checkRound(s.now, &r.ingress)
 		s.updateFlowCount(r)
 		r.ingress.decayIngress(s.now)

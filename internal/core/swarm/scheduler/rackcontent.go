@@ -23,8 +23,6 @@ type rackContent struct {
 	memberCount          int      // that share the content
 	importers            []holder // most preferred first
 	sources              []holder
-	hasMixedBases        bool // some healthy downloading member lacks the rack's delta base
-	hasMixedImporters    bool // such members may import
 	hasOrigin            bool
 	hasSeed              bool    // the origin or a complete copy is here
 	seed                 *member // the only such member, while hasUnreplicatedPieces
@@ -37,13 +35,12 @@ type rackContent struct {
 	isBlocked bool
 	// isSlow is set while the rack imports from other sites far more slowly than another rack.
 	isSlow bool
-	// isOutpaced is set while the rack is far behind another, and imports at under outpacedRateShare of its rate.
-	isOutpaced bool
-	// importerBypass lets members import that lack the rack's delta base.
-	importerBypass bypass
-	importCount    int // completed
-	exportCount    int // completed while the rack had no unreplicated pieces
-	memberSample   memberSample
+	// isLate is set while the rack is slow, or will complete far later than another. It is then the last choice as a source.
+	isLate        bool
+	importCount   int                      // completed
+	exportCount   int                      // completed while the rack had no unreplicated pieces
+	memberSamples map[*member]memberSample // as of sampledAt
+	sampledAt     time.Time
 
 	// KnownCount rises to nextKnownCount, which a member first reported at nextKnownAt.
 	nextKnownCount uint
@@ -64,7 +61,6 @@ type holder struct {
 func newRackContent(c *content, r *rack) *rackContent {
 	return &rackContent{
 		receiver: newReceiver(c, &pieceset.Holding{Pieces: bitset.New(c.pieceCount)}), rack: r, isStale: true,
-		importerBypass: bypass{pieceCount: c.pieceCount},
 	}
 }
 
@@ -136,7 +132,6 @@ func (s *Scheduler) refreshRack(c *content, state *rackContent) {
 // A suspected member imports alone, since it may be unable to share with another.
 func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
 	state.importers, state.BaseRank = state.importers[:0], 0
-	state.hasMixedBases, state.hasMixedImporters = false, state.importerBypass.isActive
 	if len(holders) > 0 {
 		state.BaseRank = holders[0].BaseRank
 	}
@@ -147,10 +142,7 @@ func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
 		coveringCount := state.countCoveringImporters(h)
 		if len(state.importers) == 0 {
 			state.BaseRank = h.BaseRank
-		} else if coveringCount > 0 && (!h.isHealthy() || coveringCount >= state.rack.getGatewayCount()) {
-			continue
-		}
-		if state.hasMixedBases = h.BaseRank != state.BaseRank; coveringCount > 0 && state.hasMixedBases && !state.hasMixedImporters {
+		} else if coveringCount > 0 && (!h.isHealthy() || h.BaseRank != state.BaseRank || coveringCount >= state.rack.getGatewayCount()) {
 			continue
 		}
 		state.importers = append(state.importers, h)
@@ -163,27 +155,6 @@ func (state *rackContent) countMissingPieces() uint {
 		return 0
 	}
 	return state.KnownCount - state.GetUnneeded().Rank(state.KnownCount-1)
-}
-
-// checkImporters decides whether the holders of the rack's delta base are too slow to be its only importers.
-func (state *rackContent) checkImporters(now time.Time, period time.Duration) {
-	var missingCount uint
-	if state.hasMixedBases {
-		missingCount = state.countMissingPieces()
-	}
-	state.importerBypass.checkRate(now, period, missingCount)
-	state.isStale = state.isStale || state.hasMixedImporters != state.importerBypass.isActive
-}
-
-// recordImporter accounts for the completed lease t.
-func (state *rackContent) recordImporter(now time.Time, t *transfer) {
-	state.importCount++
-	state.memberSample.importCount++
-	kind := importRegular
-	if holding := t.importer.findHolding(t.content); holding != nil && holding.BaseRank < state.BaseRank {
-		kind = importPlain
-	}
-	state.importerBypass.recordImport(now, t.startedAt, kind)
 }
 
 // chooseSources takes the most preferred members, and any other that holds further pieces or will import them.

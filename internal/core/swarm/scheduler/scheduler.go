@@ -13,6 +13,7 @@
 //   - How many transfers at once? What each link carries in about half a second (window.go).
 //   - How much may they queue? What the uplink carries in a few milliseconds (budget.go).
 //   - When is one repeated? As late as the remaining time allows (transfer.go).
+//   - Who is too slow? Whoever will complete far later than another would (completion.go).
 //   - What may a member fetch without a lease? What the leases leave of the caps (permit.go).
 //
 // A large site is split into groups of racks, each with its own scheduler (group.go), linked by trees (stripe.go). A group treats
@@ -91,7 +92,7 @@ type Scheduler struct {
 	uplinkCheckAt   time.Time
 	isolatedAt      time.Time // last check that found no other site connected
 
-	fastLocalImportAt, slowRelayAt time.Time // for hasSpareCapacity
+	fastLocalImportAt, queuedImportAt time.Time // for hasSpareCapacity
 	// queuedImportExcess is the number of transfers between this site's racks that had to wait, less the number that did not.
 	queuedImportExcess int
 

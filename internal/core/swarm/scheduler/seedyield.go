@@ -17,7 +17,7 @@ func (c *content) needsWholeSeed(state *rackContent) bool {
 	matchesSeedRate := slices.ContainsFunc(c.racks, func(seed *rackContent) bool {
 		return seed.hasUnreplicatedPieces && ingress.peakRate > seedRateShare*seed.rack.egress.peakRate
 	})
-	return state.IsDownloading && !state.isOutpaced && (matchesSeedRate || !ingress.exceedsShare(starvedWindowShare)) && c.covered.Count() < state.KnownCount
+	return state.IsDownloading && !state.isLate && (matchesSeedRate || !ingress.exceedsShare(starvedWindowShare)) && c.covered.Count() < state.KnownCount
 }
 
 func (p *pass) listYieldingSites() (destinations []destination) {
@@ -37,6 +37,6 @@ func (s *Scheduler) isLimitedByOfferCount(t *transfer) bool {
 		return false
 	}
 	r, state := t.source.rack, t.content.findRack(t.source.rack)
-	return state != nil && !state.isOutpaced &&
+	return state != nil && !state.isLate &&
 		(r.egress.exceedsShare(minLoad) || r.computeExportLoad() > minLoad) && r.egress.getRate(s.now) < maxRateShare*r.ingress.peakRate
 }

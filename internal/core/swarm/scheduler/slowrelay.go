@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -15,6 +17,8 @@ const (
 	minRelayGain, minExtensionGain = 1.3, 1.05
 	// After a trial without gain, the next needs a relay whose rate has fallen, or whose pieces have grown, by retrialFactor.
 	retrialFactor = 3
+	// A trial beside a relay of several racks outlasts maxSparePeriodCount periods without gain.
+	maxSparePeriodCount = 3
 )
 
 // A relayMonitor decides whether a nearest site is too slow to relay one content. Either its racks limit it or the
@@ -24,6 +28,8 @@ type relayMonitor struct {
 	isBypassed  bool
 	isConfirmed bool // the relay has fallen behind, and is told to import from this site only
 	isExtended  bool
+	// sparePeriodCount is how many further periods without gain the bypass outlasts.
+	sparePeriodCount int
 	// nearerRelay is the relay whose trial has bypassed this site too, and decides for both. Otherwise it is nil.
 	nearerRelay *remoteGroup
 
@@ -43,9 +49,6 @@ type progressSample struct {
 func (s *Scheduler) checkRelays(c *content) {
 	for _, relay := range c.sites {
 		m := &relay.relayMonitor
-		if m.clearedRate > 0 && !m.isBypassed && relay.mayBeSlow() {
-			s.slowRelayAt = s.now
-		}
 		switch {
 		case !c.advertised.IsDownloading || !relay.isNearest || s.isSibling(relay.site) || len(s.Fleet.ListSiteLinks()) == 0:
 			m.isBypassed, m.periodStart, m.nearerRelay = false, progressSample{}, nil
@@ -82,8 +85,14 @@ func (start progressSample) computeRates(end progressSample) (relayRate, ownRate
 // checkGain confirms or ends the bypass.
 func (m *relayMonitor) checkGain(current progressSample) {
 	relayRate, ownRate := m.periodStart.computeRates(current)
-	m.isConfirmed = ownRate > minRelayGain*relayRate
+	// The counts include running transfers, so a few pieces are no evidence.
+	gainedCount := (ownRate - relayRate) * current.takenAt.Sub(m.periodStart.takenAt).Seconds()
+	m.isConfirmed = ownRate > minRelayGain*relayRate && (m.isConfirmed || math.Round(gainedCount) > minSamplePieceCount)
 	m.isExtended = !m.isConfirmed && !m.isExtended && ownRate > minExtensionGain*relayRate
+	if !m.isConfirmed && m.sparePeriodCount > 0 {
+		m.isExtended, m.sparePeriodCount = false, m.sparePeriodCount-1
+		return
+	}
 	if m.isBypassed = m.isConfirmed || m.isExtended; !m.isBypassed {
 		m.clearedRate, m.clearedCount = relayRate, current.relayCount
 	}
@@ -106,7 +115,10 @@ func (s *Scheduler) startRelayTrial(c *content, relay *groupContent, start, curr
 		return state.isNearest || state.site.siteName == relay.site.siteName || state.site.getFirstHopName() != relay.site.getFirstHopName()
 	})
 	if m.isBypassed = slices.ContainsFunc(beyond, func(state *groupContent) bool { return countLead(state) >= minLeadCount }); m.isBypassed {
-		c.nearestCache = nearestCache{}
+		// Transfers between the relay's racks have waited, so a gain is likely. A long route needs several periods to show it.
+		if c.nearestCache, m.sparePeriodCount = (nearestCache{}), 0; len(relay.site.racks) > 1 {
+			m.sparePeriodCount = maxSparePeriodCount
+		}
 		s.cancelRelayImports(c, relay)
 		for _, state := range beyond {
 			if state.relayMonitor.isBypassed = state.site.isWholeSite() && state.mayBeSlow() && countLead(state) < minLeadCount; state.relayMonitor.isBypassed {
@@ -128,7 +140,7 @@ func (s *Scheduler) cancelRelayImports(c *content, relay *groupContent) {
 
 // hasSaturatedUplinks reports whether most transfers between this site's racks had to wait from start to end, and not for one slow rack.
 func (c *content) hasSaturatedUplinks(start, end progressSample) bool {
-	return end.queuedImportExcess > start.queuedImportExcess && !slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.isOutpaced })
+	return end.queuedImportExcess > start.queuedImportExcess && !slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.isLate })
 }
 
 func (state *groupContent) mayBeSlow() bool {
@@ -160,14 +172,14 @@ func (s *Scheduler) listBypassedContents(site *remoteGroup) (ids []uint64) {
 	return ids
 }
 
-// selectBypassingSites reduces nearest to this site and those that have imported c through it, if any of them is ahead.
+// selectBypassingSites reduces nearest to this site and the first hops towards those that have imported c through it, if any of them is ahead.
 // Their pieces have already crossed the links from the other sites.
 func (s *Scheduler) selectBypassingSites(c *content, nearest []*groupContent) []*groupContent {
 	var names []string
-	for _, state := range nearest {
+	for _, state := range c.sites {
 		isAhead := func() bool { return !state.isPartner() || !c.advertised.Pieces.IsSuperSet(state.Pieces) }
 		if slices.Contains(state.site.bypassedContents, c.id) && isAhead() {
-			names = append(names, state.site.siteName)
+			names = append(names, state.site.getFirstHopName())
 		}
 	}
 	return slices.DeleteFunc(nearest, func(state *groupContent) bool {
@@ -176,9 +188,10 @@ func (s *Scheduler) selectBypassingSites(c *content, nearest []*groupContent) []
 }
 
 // hasSpareCapacity reports whether the sites behind this one gain nothing by importing through it.
-// After a trial without gain, this site may be just as slow as its relay.
+// While this process stalls, the site's rate would mislead a trial.
 func (s *Scheduler) hasSpareCapacity() bool {
-	return s.now.Sub(s.fastLocalImportAt) < s.Tuning.OverdueTime && s.now.Sub(s.slowRelayAt) >= s.Tuning.OverdueTime
+	hasNoWait := s.queuedImportExcess < 0 && s.now.Sub(s.queuedImportAt) > s.Tuning.OverdueTime
+	return hasNoWait || s.now.Sub(s.fastLocalImportAt) < s.Tuning.OverdueTime || s.timeout > s.Tuning.MinTimeout
 }
 
 // observeLocalImport records whether a transfer between two racks of this site had to wait.
@@ -189,6 +202,15 @@ func (s *Scheduler) observeLocalImport(t *transfer) {
 		s.fastLocalImportAt = s.now
 		s.queuedImportExcess--
 	default:
+		s.queuedImportAt = s.now
 		s.queuedImportExcess++
 	}
+}
+
+// compareBypassingSites divides the imports of a slow site among the sites that have imported c through it, which also supply each other.
+func (c *content) compareBypassingSites(a, b *remoteGroup) int {
+	if !slices.Contains(a.bypassedContents, c.id) || !slices.Contains(b.bypassedContents, c.id) {
+		return 0
+	}
+	return cmp.Compare(a.link.transferCount, b.link.transferCount)
 }

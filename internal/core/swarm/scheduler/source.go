@@ -8,7 +8,7 @@ import (
 )
 
 // idleRackCost is added to the load of a rack that sends nothing to a receiver, so that few racks supply each.
-// An outpaced rack always has it, or it could stay the only supplier of a faster receiver.
+// A late rack always has it, or it could stay the only supplier of a faster receiver.
 const idleRackCost = 0.25
 
 // The cost of a rack rises once it has exported minExcessBytes more than the mean, for a further maxExcessCopies.
@@ -24,15 +24,12 @@ const maxExcludedSetCount = 6
 func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *transfer {
 	racks := slices.DeleteFunc(slices.Clone(p.content.racks), func(state *rackContent) bool {
 		isFull := !state.rack.egress.hasRoom(p.now) || state.rack.computeExportLoad() >= p.getQuotaShare(state, r)
-		return &state.receiver == r || !isEligible(state) || (isFull && !p.needsTrial(state, r))
+		return &state.receiver == r || !isEligible(state) || isFull
 	})
 	for _, state := range racks {
 		state.sourceCost = state.rack.computeExportLoad() + p.computeCopyCost(state)
-		if state.isOutpaced || (state.countTransfersTo(r) == 0 && !state.isIdleSeed()) {
+		if state.isLate || (state.countTransfersTo(r) == 0 && !state.isIdleSeed()) {
 			state.sourceCost += idleRackCost
-		}
-		if p.needsTrial(state, r) {
-			state.sourceCost = 0
 		}
 	}
 	slices.SortStableFunc(racks, func(a, b *rackContent) int { return cmp.Compare(a.sourceCost, b.sourceCost) })
@@ -46,11 +43,11 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 	return nil
 }
 
-// computeMeanExportCount omits the seed's rack, whose exports are not counted, and the outpaced racks, which cannot send their share.
+// computeMeanExportCount omits the seed's rack, whose exports are not counted, and the late racks, which cannot send their share.
 func (c *content) computeMeanExportCount() float64 {
 	totalCount, rackCount := 0, 0
 	for _, state := range c.racks {
-		if state.isRelay() && !state.isOutpaced {
+		if !state.hasUnreplicatedPieces && len(state.sources) > 0 && !state.isLate {
 			totalCount, rackCount = totalCount+state.exportCount, rackCount+1
 		}
 	}
@@ -62,14 +59,6 @@ func (c *content) computeMeanExportCount() float64 {
 func (p *pass) computeCopyCost(state *rackContent) float64 {
 	excessCount := float64(state.exportCount) - p.meanExportCount - minExcessBytes/p.pieceBytes
 	return 2 * idleRackCost * min(max(excessCount/(maxExcessCopies*float64(p.pieceCount)), 0), 1)
-}
-
-// needsTrial reports whether r should get one transfer from the origin's rack beyond its quota.
-// The quota shrinks to the rate of a slow receiver, which then fills it.
-func (p *pass) needsTrial(state *rackContent, r *receiver) bool {
-	egress := &state.rack.egress
-	return state.hasUnreplicatedPieces && egress.peakRate < blockedRateShare*egress.capacity && !egress.isAtCap(p.now) &&
-		state.countTransfersTo(r) == 0 && !p.covered.All()
 }
 
 func (state *rackContent) countTransfersTo(r *receiver) (transferCount int) {
@@ -87,8 +76,10 @@ func (p *pass) getQuotaShare(state *rackContent, r *receiver) float64 {
 		return p.Tuning.YieldShare
 	case r.isIdle: // it would count as stalled
 		return 1
-	case r.HasSeed, r.hasOtherSources && r.coveredCount >= state.coveredCount, !p.hasBestBase(r), state.hasUnreplicatedPieces:
+	case r.HasSeed, r.hasOtherSources && r.coveredCount >= state.coveredCount, state.hasUnreplicatedPieces:
 		return p.Tuning.SharedQuotaShare
+	case !p.hasBestBase(r): // it finishes last, and has no other source
+		return (1 + p.Tuning.SharedQuotaShare) / 2
 	default:
 		return 1
 	}

@@ -85,7 +85,7 @@ func (s *Scheduler) chooseExporters(c *content, groups []*groupContent) {
 // The trees start at those racks, and would not return a piece that the seed had sent to sibling.
 func (p *pass) isReservedSeed(source *rackContent, sibling *groupContent) bool {
 	const minSpareRateGain, minRelayCount, maxFreeShare = 1.5, 3, 0.25
-	if !source.hasUnreplicatedPieces || !sibling.isSibling || source.rack.computeExportLoad() < p.Tuning.IdleQuotaShare || p.needsTrial(source, &sibling.receiver) {
+	if !source.hasUnreplicatedPieces || !sibling.isSibling || source.rack.computeExportLoad() < p.Tuning.IdleQuotaShare {
 		return false
 	}
 	relayCount, highestRate, freeShare, importedBytes := 0, 0.0, 0.0, 0.0

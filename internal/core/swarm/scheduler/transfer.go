@@ -184,7 +184,7 @@ func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Du
 	t.path.addCompletion(s.now, t.startedAt)
 	s.observeLocalImport(t)
 	c.bypass.recordImport(s.now, t.startedAt, c.classifyImport(t))
-	c.findRack(r).recordImporter(s.now, t)
+	c.findRack(r).importCount++
 	s.recordEntry(c, t.site)
 	remote := c.findGroup(t.site)
 	c.recordProgress(s.now.Add(latency), (remote != nil && remote.isNearest) || (t.source != nil && t.source.IsOrigin))
@@ -294,7 +294,7 @@ func (s *Scheduler) computeTimeout(t *transfer) time.Duration {
 	if t.receiver.coveredCount >= t.content.pieceCount && t.receiver.latency > 0 { // the rack has nothing else to request
 		latency /= 2
 	}
-	return tuning.ScaleDuration(latency, s.Tuning.LateFactor)
+	return min(tuning.ScaleDuration(latency, s.Tuning.LateFactor), s.computeOvertakenDeadline(t))
 }
 
 // checkTransfers frees the windows of late transfers, and cancels those that their racks cannot wait for.
@@ -310,7 +310,6 @@ func (s *Scheduler) checkTransfers() {
 		}
 	}
 	s.cancelOverdueImports()
-	s.cancelExcessImports()
 	var slowReceivers []*receiver
 	s.cancelTransfers(func(t *transfer) bool {
 		if t.lateAt.IsZero() || t.importer == nil {

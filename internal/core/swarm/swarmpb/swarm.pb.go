@@ -633,6 +633,8 @@ type Report struct {
 	NeedsReply bool   `protobuf:"varint,5,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
 	// Neighbors whose latest fetch failed or is late.
 	FailingPeers []string `protobuf:"bytes,6,rep,name=failing_peers,json=failingPeers,proto3" json:"failing_peers,omitempty"`
+	// Another neighbor delivers promptly, so the member's own port is not what fails.
+	HasWorkingNeighbor bool `protobuf:"varint,30,opt,name=has_working_neighbor,json=hasWorkingNeighbor,proto3" json:"has_working_neighbor,omitempty"`
 	// Fetches from neighbors queue, so the ports of the rack are slow.
 	IsCongested bool `protobuf:"varint,7,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	// In a snapshot: that of the member's latest Directive.
@@ -717,6 +719,13 @@ func (x *Report) GetFailingPeers() []string {
 		return x.FailingPeers
 	}
 	return nil
+}
+
+func (x *Report) GetHasWorkingNeighbor() bool {
+	if x != nil {
+		return x.HasWorkingNeighbor
+	}
+	return false
 }
 
 func (x *Report) GetIsCongested() bool {
@@ -1068,7 +1077,7 @@ type Directive struct {
 	Permits        []*Permit `protobuf:"bytes,13,rep,name=permits,proto3" json:"permits,omitempty"`
 	// The rate of the leases into the member's rack, while some carry a content that the member does not download.
 	CompetingBytesPerSecond uint64 `protobuf:"varint,14,opt,name=competing_bytes_per_second,json=competingBytesPerSecond,proto3" json:"competing_bytes_per_second,omitempty"`
-	// The member serves none of its rack peers, and one that does is importing.
+	// The member is suspected but has a working neighbor, and a healthy rack peer is importing.
 	ShouldYieldUplink bool `protobuf:"varint,20,opt,name=should_yield_uplink,json=shouldYieldUplink,proto3" json:"should_yield_uplink,omitempty"`
 	// The delay that imports take for jitter, and so do not yield to.
 	JitterToleranceMs uint32 `protobuf:"varint,30,opt,name=jitter_tolerance_ms,json=jitterToleranceMs,proto3" json:"jitter_tolerance_ms,omitempty"`
@@ -1529,7 +1538,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x10deferred_stripes\x18\x0f \x01(\rR\x0fdeferredStripes\x12*\n" +
 	"\x11entry_stall_count\x18\x10 \x01(\rR\x0fentryStallCount\x12!\n" +
 	"\fskipped_runs\x18\x1e \x03(\rR\vskippedRuns\x12\x1a\n" +
-	"\bpriority\x18\x1f \x01(\rR\bpriorityJ\x04\b\v\x10\f\"\x82\x04\n" +
+	"\bpriority\x18\x1f \x01(\rR\bpriorityJ\x04\b\v\x10\f\"\xb4\x04\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
@@ -1538,7 +1547,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"intervalMs\x12\x1f\n" +
 	"\vneeds_reply\x18\x05 \x01(\bR\n" +
 	"needsReply\x12#\n" +
-	"\rfailing_peers\x18\x06 \x03(\tR\ffailingPeers\x12!\n" +
+	"\rfailing_peers\x18\x06 \x03(\tR\ffailingPeers\x120\n" +
+	"\x14has_working_neighbor\x18\x1e \x01(\bR\x12hasWorkingNeighbor\x12!\n" +
 	"\fis_congested\x18\a \x01(\bR\visCongested\x129\n" +
 	"\x19capacity_bytes_per_second\x18\b \x01(\x04R\x16capacityBytesPerSecond\x12)\n" +
 	"\x10starved_contents\x18\t \x03(\x06R\x0fstarvedContents\x12,\n" +

@@ -122,8 +122,8 @@ type Parameters struct {
 
 	// Inside a rack.
 
-	// NeighborCount is how many working rack peers a node subscribes to.
-	NeighborCount int
+	// NeighborCount is how many working rack peers a node subscribes to. Where ports limit it, it adds more, up to MaxNeighborCount.
+	NeighborCount, MaxNeighborCount int
 	// HaveInterval spaces a node's announcements, unless fewer than EndgamePieceCount pieces are missing.
 	HaveInterval      time.Duration
 	EndgamePieceCount int
@@ -133,8 +133,6 @@ type Parameters struct {
 	MaxExtraRequestCount int
 	// MaxRequestedBytes bounds those for large pieces. More would fill the queues of the ports, and starve the imports.
 	MaxRequestedBytes int64
-	// MaxRequestBias is the share by which a node raises that limit if it lags its neighbors, or lowers it if it leads them.
-	MaxRequestBias float64
 	// CongestedLatency is the latency above which a node sends fewer requests.
 	CongestedLatency time.Duration
 }
@@ -200,12 +198,12 @@ func GetDefaults() *Parameters {
 		ElectionTimeout:   2 * time.Second,
 
 		NeighborCount:        4,
+		MaxNeighborCount:     16,
 		HaveInterval:         150 * time.Millisecond,
 		EndgamePieceCount:    48,
 		MinRequestCount:      8,
 		MaxExtraRequestCount: 56,
 		MaxRequestedBytes:    64 << 20,
-		MaxRequestBias:       0.5,
 		CongestedLatency:     120 * time.Millisecond,
 	}
 }
