@@ -43,6 +43,29 @@ A window now covers at most two round trips instead of three, which halves the o
 
 The last row used 22.8 and 21.9 CPU seconds, against 21.8 and 26.3.
 
+## Results, and what stands in the way
+
+Floors of the last builds. Old is the previous release on the same day, or in brackets a model reviewer's earlier figure. No run had a quiet machine.
+
+| Case | Old | New | Target |
+|---|---|---|---|
+| `network/lossy-large-pieces`: 40 ms, 1% | (19.4) | 1.14, 1.17 | 1.3 |
+| `network/lossy-distant-site`: 150 ms, 1% | (44, with 200 MB) | **1.44, 1.42, 1.42** | 1.3 |
+| `network/jitter` | | **1.33** | 1.2 |
+| The origin behind a jittery delay line written in Python; plain TCP 1.08 | (7.8, 9.8) | **1.44, 1.28** | 1.2 |
+| `network/full-rate-wan`: 1 Gbit, 40 ms, 0.1% | 4.20 (1.5 to 2.0) | **3.55**, before the last changes | 1.2 |
+| `network/remote-server`, 2 GB | 1.38 | 1.30 | |
+| `network/connection-policer`; `host-pair-policer`: 300 MB, one site | 1.27; 1.20 | 1.28; 1.19 | |
+| `wide`, against the commit before links | 1.16 | 1.15, with the same CPU time | |
+| `service/peak`, one site: upload slowdown; added p99 in ms | 1.57; 4 | 1.64; 11 | |
+| `service/site-link`: the same | 1.80, 1.59; 23, 22 | **1.97, 2.09; 63, 246** | As before |
+
+- **150 ms** loses its time at the start. The first piece leaves after 2 s, and the site link takes up to 7 s more to fill, since each of some 30 links ramps up by itself with one or two leases.
+- **Jitter** costs a dip each time that a lower tolerance is tried.
+- **1 Gbit is not known.** The delay line stalled for 100 ms at a time under both versions. The leases also spread over 69 links in 8 s, each with a cold window. A run in which lossy links switched to BBR did not finish in 69 s, on a machine where plain TCP reached 0.78 of a link.
+- **The service on a site link is disturbed more than before.** The suspects are the first seconds of tolerance, and connections that open on losses which the rollout has caused.
+- The constants of flow control, the exchange, links and the tolerance rose from 98 to 110. A lease still covers one piece, and the simulator has neither jitter nor loss.
+
 ## Tests that were replaced
 
 | Removed | Replacement |
