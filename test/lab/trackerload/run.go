@@ -4,6 +4,7 @@
 package trackerload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -198,7 +199,7 @@ func (r *run) countLiveServers() (count int) {
 
 func (r *run) restartTrackers(processContext, ctx context.Context) error {
 	r.killTrackers()
-	return r.measureRecovery(processContext, ctx, "restart")
+	return r.measureRecovery(processContext, ctx, "restart", r.repeatCommand)
 }
 
 func (r *run) replaceTrackers(processContext, ctx context.Context) error {
@@ -208,13 +209,19 @@ func (r *run) replaceTrackers(processContext, ctx context.Context) error {
 			return err
 		}
 	}
-	return r.measureRecovery(processContext, ctx, "empty restart")
+	return r.measureRecovery(processContext, ctx, "empty restart", func(ctx context.Context) error {
+		for {
+			if _, err := r.runCommand(ctx, "trackers", "recover"); err == nil || ctx.Err() != nil {
+				return cmp.Or(err, r.repeatCommand(ctx))
+			}
+		}
+	})
 }
 
-func (r *run) measureRecovery(processContext, ctx context.Context, phaseName string) error {
+func (r *run) measureRecovery(processContext, ctx context.Context, phaseName string, runCommands func(context.Context) error) error {
 	defer r.measureCPU(phaseName)()
 	var steps errgroup.Group
-	steps.Go(func() error { return r.measureTime(ctx, phaseName+": until a command succeeds", r.repeatCommand) })
+	steps.Go(func() error { return r.measureTime(ctx, phaseName+": until a command succeeds", runCommands) })
 	steps.Go(func() error {
 		return r.measureTime(ctx, phaseName+": until all live servers are listed", r.newServerWait(r.countLiveServers(), ""))
 	})
