@@ -18,8 +18,8 @@ The trackers' Raft log lived in memory, because a tracker could be restored from
 | Without a majority of such voters | Any majority continues | It loses a command to one old disk (`TRUSTS_UNVERIFIED`). |
 | | Every member must answer | A lost origin would stop a rollout after a power loss, against P6. |
 | | A majority continues switches, and commands await the absent | Chosen, if every process has restarted and no disk is known to be lost. |
-| A server without a tracker | Peers relay its tracker connection | Not built. Grants therefore need a connection. |
-| | Peers relay the request for a confirmation | Chosen: one call, through up to three peers. |
+| A server without a tracker | Peers relay the request for a confirmation | Chosen: one call, through up to three peers. It also works with a sole tracker down. |
+| | A peer relays its tracker connection | Chosen for grants, which need its reports. One hop, and only while a switch is due. |
 
 ## What the checks found
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -93,6 +94,28 @@ func TestServersWithoutHooksFinishWhileTheSoleTrackerIsDown(t *testing.T) {
 	requireRefused(t, f.runCommand(0, "rollback", "v1"), f.trackers[0].address)
 	startNodes(f.trackers...)
 	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+}
+
+func TestPeerRelaysTheGrantsOfAServerWithoutARouteToTheTracker(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, layout{siteCount: 3, trackerCount: 1, originCount: 1, agentsPerSite: 1, needsNamespaces: true})
+	distant := f.agents[2]
+	distant.args = append(distant.args, "--activation-hook", "true")
+	f.startWithFirstRelease()
+	changeRoute := func(verb string) {
+		command := exec.CommandContext(t.Context(), "ip", "route", verb, "blackhole", f.network.Sites[0].Hosts[0].Address.String())
+		require.NoError(t, f.network.Sites[distant.site].Hosts[0].Run(command.Run))
+	}
+	changeRoute("add")
+	f.waitForStatus("1 unreachable")
+	f.publish(0, "v2", "--wait").RequireSuccess(t)
+	require.Contains(t, distant.ReadStderr(), "a peer relays the connection")
+
+	changeRoute("delete")
+	f.agents[1].SendSignal(syscall.SIGSTOP)
+	f.publish(0, "v3").RequireSuccess(t)
+	f.waitUntilActive("v3", distant)
+	f.agents[1].Kill()
 }
 
 func TestServerReplacesAnOriginThatIsDown(t *testing.T) {

@@ -68,6 +68,11 @@ func (r *Replica) resolveAddress(member *consensuspb.Voter) string {
 	return member.GetAddress()
 }
 
+func (r *Replica) isConnectedWithoutLog(member *consensuspb.Voter) bool {
+	candidate := r.candidates.byName[member.GetNodeName()]
+	return candidate != nil && !candidate.HasLog
+}
+
 // listCandidateAddresses returns those of the invited nodes. Without a leader, it returns those of the nodes with a log, which may be more advanced.
 func (r *Replica) listCandidateAddresses() (addresses []string) {
 	if r.isLeader() {

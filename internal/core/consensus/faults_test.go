@@ -107,6 +107,35 @@ func TestCommandThatASnapshotLacksTakesEffectWhenItsOtherHolderReturns(t *testin
 	w.requireCommand() // It fails unless the history includes the confirmed command.
 }
 
+func TestCommandsAwaitAVoterThatASnapshotHasForgotten(t *testing.T) {
+	w := newFormedWorld(t, 1, 3)
+	tracker, origin, replaced, successor := w.trackers[0], w.nodes[0], w.nodes[1], w.nodes[2]
+	w.waitForVoters(1, 0, 1)
+	snapshot := tracker.Disk
+	w.kill(replaced)
+	w.waitForVoters(1, 0, 2)
+	w.kill(origin)
+	w.requireCommand()
+	w.kill(successor)
+	w.replaceDisk(tracker, snapshot, unverified)
+	w.reboot(replaced)
+	w.requireRefusal("waits for node-0")
+	w.start(origin)
+	w.runFor(10 * time.Second)
+	w.requireRefusal("waits for node-2")
+	w.start(successor)
+	w.requireCommand() // It fails unless the history includes the confirmed command.
+}
+
+func TestOriginVotesAmongManyServersThatCannotBeDialed(t *testing.T) {
+	w := newWorld(t, 1, 1, 40)
+	for _, server := range w.nodes[1:] {
+		server.isBehindFirewall = true
+	}
+	w.formGroup(w.trackers...)
+	w.waitForVoters(1, 0)
+}
+
 func TestOldDiskOutvotesNoCommand(t *testing.T) {
 	for name, loseDisk := range map[string]func(*world, *host, consensustest.Disk){
 		"emptied":        func(w *world, target *host, _ consensustest.Disk) { w.replaceDisk(target, consensustest.Disk{}, lost) },

@@ -227,7 +227,7 @@ func (r *Replica) explainWaiting() error {
 	for _, known := range r.listAnswering() { // Another member's log says for whom the group waits.
 		if voters := known.status.GetConfiguration().GetVoters(); known.status.GetGroupId() == groupID && len(voters) > 0 {
 			participants, absent := r.listParticipants(voters)
-			if len(absent) > 0 {
+			if absent = slices.DeleteFunc(absent, r.isConnectedWithoutLog); len(absent) > 0 {
 				return newAbsenceError(absent)
 			}
 			if 2*len(slices.DeleteFunc(participants, func(found participant) bool { return found.status.GetGroupId() != groupID })) >= len(voters) {

@@ -146,11 +146,13 @@ func (r *Replica) selectVoters(current []*consensuspb.Voter) (voters []*consensu
 	})
 	r.inviteCandidates(nodes, slotCount)
 	var added []*consensuspb.Voter
+	isOverdue := false
 	for _, invited := range r.candidates.invited {
 		added = append(added, r.describeAvailable(&consensuspb.Voter{NodeName: invited.Name}))
+		isOverdue = isOverdue || r.now.Sub(r.candidates.invitedAt[invited.InstanceID]) > r.computeStatusTimeout()
 	}
-	if slices.Contains(added, nil) { // One change adds all of them.
-		added, isSettled = nil, false
+	if slices.Contains(added, nil) { // One change adds all of them, unless the others may be many that cannot be dialed.
+		added, isSettled = slices.DeleteFunc(added, func(voter *consensuspb.Voter) bool { return voter == nil || !isOverdue }), false
 	}
 	nodes = slices.Concat(r.rankNodes(nodes)[:min(len(nodes), max(slotCount-len(added), 0))], added)
 	slices.SortFunc(nodes, func(a, b *consensuspb.Voter) int { return cmp.Compare(a.GetNodeName(), b.GetNodeName()) })

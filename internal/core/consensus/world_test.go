@@ -66,6 +66,7 @@ type host struct {
 	side                   int // of a partition
 	machineID              uint64
 	isDown, isEphemeral    bool
+	isBehindFirewall       bool // It connects to the trackers, but receives no packet of the group.
 	startCount             int
 	startedAt, pausedUntil time.Duration
 	// diskState is the most that the next process can tell about the disk.
@@ -174,7 +175,7 @@ func (w *world) scheduleOn(target *host, delay time.Duration, run func()) {
 
 // sendPacket may lose or reorder. A partition also drops the packets in flight.
 func (w *world) sendPacket(from, to *host, deliver func()) {
-	if from.side == to.side && w.random.Float64() >= w.lossRate {
+	if from.side == to.side && !to.isBehindFirewall && w.random.Float64() >= w.lossRate {
 		w.scheduleOn(to, w.oneWayDelay+w.drawDuration(w.maxJitter), func() {
 			if from.side == to.side {
 				deliver()

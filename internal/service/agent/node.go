@@ -28,6 +28,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -97,6 +98,8 @@ type node struct {
 	role          role
 	// getAssignment is session.GetAssignment, unless a test replaces the controller.
 	getAssignment func(channel string) (assignment rollout.Assignment, isCurrent bool)
+	// awaitsGrant is set while a channel has a release that this server cannot activate without a tracker.
+	awaitsGrant atomic.Bool
 	// confirmer is confirmations, unless a test replaces it.
 	confirmer ledgerConfirmer
 	shutdown  <-chan struct{} // closed by a request to stop, but not by the failure of a component
@@ -201,7 +204,7 @@ func (n *node) createComponents() (err error) {
 		Addresses: config.TrackerAddresses, Dialer: n.dialer, Self: config.Self, SelectAddress: n.advertiser.SelectAddress, Ledger: n.ledger,
 		StateDirectory: n.store.GetStateDirectory(), GetStatus: n.getReport, OnFleet: n.peers.setFleet, Logger: config.Logger,
 		ExpireAfter: config.ExpireAfter, Shutdown: n.shutdown, OnAssignments: n.applyAssignments, OnDialRequest: n.dialBack.QueueRequest,
-		HasLog: func() bool { return n.group.GetView().HasLog },
+		HasLog: func() bool { return n.group.GetView().HasLog }, ListRelays: n.listTrackerRelays,
 	})
 	if err != nil {
 		return err

@@ -32,6 +32,8 @@ type channelPlan struct {
 	currentID manifest.Digest // of agentstate.State.Current
 	// ungranted is the assigned release if agentstate.View.HasUngrantedSwitch is true, or nil.
 	ungranted *record.Release
+	// awaitsGrant is set if the server may have to switch, and needs a tracker for that.
+	awaitsGrant bool
 	// wait is the activity of the channel while it neither downloads nor has an attempt.
 	wait timeuse.Activity
 	// usable has, by ID, the open releases that the activator may use once they are sealed. Each already requires the reread that is due.

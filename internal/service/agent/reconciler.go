@@ -24,6 +24,7 @@ type reconciler struct {
 	engine        *fallbackEngine
 	replicas      *replica.Set
 	subscriptions subscriptions
+	awaitsGrant   *atomic.Bool // of the node
 	sampler       timeSampler
 	plan          atomic.Pointer[plan]
 
@@ -60,7 +61,7 @@ func newReconciler(n *node) *reconciler {
 	n.server.AllowPublishers(replica.HoldingsPaths...)
 	return &reconciler{
 		store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, switchers: map[string]*switcher{},
-		sampler: timeSampler{planChanges: wakeup.NewSignal()},
+		awaitsGrant: &n.awaitsGrant, sampler: timeSampler{planChanges: wakeup.NewSignal()},
 	}
 }
 
@@ -83,6 +84,7 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 	for _, channel := range next.channels {
 		channel.inputs.IsIsolated = channel.ungranted != nil && channel.switcher.isConfirmationOverdue()
 	}
+	r.awaitsGrant.Store(slices.ContainsFunc(next.channels, func(channel *channelPlan) bool { return channel.awaitsGrant }))
 	r.publishPlan(next)
 }
 
@@ -95,8 +97,11 @@ func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest
 	if channel.wait = selectWait(view); view.HasUngrantedSwitch() {
 		channel.ungranted = view.Assigned
 	}
+	signed := state.GetChannel(s.channel)
+	channel.awaitsGrant = view.Assigned != nil && !view.HasUngrantedSwitch() && view.Assigned.Position != view.Current.Position ||
+		signed.GetPlan() != nil && signed.Active.Position != view.Current.Position
 	s.storeVariantMarks(view, state)
-	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, state.GetChannel(s.channel), time.Now())
+	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, signed, time.Now())
 	return channel
 }
 

@@ -21,6 +21,7 @@ func (n *node) joinGroup() (err error) {
 		return err
 	}
 	n.group.Register(n.server, n.routes)
+	n.dialer.HandleRelay(n.server, n.session.HasDirectStream)
 	n.confirmations = &confirmer{
 		session: n.session, ledger: n.ledger, peers: n.peers, logger: n.config.Logger, requests: wakeup.NewSignal(),
 		confirmAsVoter: n.group.ConfirmNewest, isVoter: func() bool { return n.group.GetView().HasLog },
@@ -39,3 +40,11 @@ func (n *node) joinGroup() (err error) {
 }
 
 func (n *node) runConfirmations(ctx context.Context) { n.confirmations.run(ctx, n.applyAssignments) }
+
+// listTrackerRelays is trackerclient.Config.ListRelays.
+func (n *node) listTrackerRelays() []string {
+	if !n.awaitsGrant.Load() {
+		return nil
+	}
+	return n.confirmations.selectRelays(maxRelayLimit)
+}

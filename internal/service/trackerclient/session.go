@@ -53,6 +53,8 @@ type Config struct {
 	StateDirectory string // must exist; holds the peer list
 	// HasLog, if not nil, returns that field of trackerpb.Inventory.
 	HasLog func() bool
+	// ListRelays, if not nil, returns the peers through which to reach a tracker, or none while the node needs no grant.
+	ListRelays func() []string
 	// ExpireAfter is 0 unless the node is ephemeral.
 	ExpireAfter time.Duration
 	// Shutdown, if it is closed when the context of Run ends, makes the session announce the node's departure.

@@ -70,6 +70,10 @@ type stream struct {
 	// flushRequests carries channels to close once a report has been written.
 	flushRequests chan chan struct{}
 	isConnected   atomic.Bool
+	isRelayed     atomic.Bool
+	// relayInterval, unless it is 0, is the time from relayedAt to the next search for a relay. run owns both.
+	relayInterval time.Duration
+	relayedAt     time.Time
 	// workingGroupID is that field of the last trackerpb.Settings of the open connection, or 0.
 	workingGroupID atomic.Uint64
 	encoder        reportEncoder // owned by the writer
@@ -112,9 +116,7 @@ func (s *stream) run(ctx context.Context) {
 
 // connect serves one connection until it fails.
 func (s *stream) connect(ctx context.Context) error {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := s.session.config.Dialer.DialStream(dialContext, s.address, trackerpb.StreamProtocol)
+	conn, err := s.dialTracker(ctx)
 	if err != nil {
 		return err
 	}
@@ -128,6 +130,9 @@ func (s *stream) connect(ctx context.Context) error {
 	group.Go(func() error {
 		return cmp.Or(s.session.config.Dialer.WaitForMove(ctx, s.address, lookupInterval), errAddressChanged)
 	})
+	if s.isRelayed.Load() {
+		group.Go(func() error { return s.waitForDirectPath(ctx) })
+	}
 	if <-ctx.Done(); wakeup.IsClosed(s.session.config.Shutdown) {
 		s.announceDeparture(conn, group)
 	}
