@@ -952,11 +952,9 @@ type RelayRequest struct {
 	// If the member's table has another digest, it also returns the servers of each bucket whose digest differs.
 	MembershipDigest uint64 `protobuf:"fixed64,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
 	// The XOR of the XXH64 hashes of the names that are not removed, by hash modulo the number of buckets. Without any, all differ.
-	NameDigests []uint64 `protobuf:"fixed64,70,rep,packed,name=name_digests,json=nameDigests,proto3" json:"name_digests,omitempty"`
-	// The member also returns, without details, the entries of the servers that it does not reach, and their tombstones.
-	AcceptsUnreachable bool `protobuf:"varint,71,opt,name=accepts_unreachable,json=acceptsUnreachable,proto3" json:"accepts_unreachable,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	NameDigests   []uint64 `protobuf:"fixed64,70,rep,packed,name=name_digests,json=nameDigests,proto3" json:"name_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayRequest) Reset() {
@@ -1008,13 +1006,6 @@ func (x *RelayRequest) GetNameDigests() []uint64 {
 		return x.NameDigests
 	}
 	return nil
-}
-
-func (x *RelayRequest) GetAcceptsUnreachable() bool {
-	if x != nil {
-		return x.AcceptsUnreachable
-	}
-	return false
 }
 
 var File_internal_format_trackerpb_rollout_proto protoreflect.FileDescriptor
@@ -1104,13 +1095,12 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"is_started\x18\x03 \x01(\bR\tisStartedJ\x04\b\x02\x10\x03\"u\n" +
 	"\x0eControllerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
-	"\x05state\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\"\xae\x01\n" +
+	"\x05state\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\"\x83\x01\n" +
 	"\fRelayRequest\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x01 \x03(\tR\tnodeNames\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12!\n" +
-	"\fname_digests\x18F \x03(\x06R\vnameDigests\x12/\n" +
-	"\x13accepts_unreachable\x18G \x01(\bR\x12acceptsUnreachableB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
+	"\fname_digests\x18F \x03(\x06R\vnameDigestsJ\x04\bG\x10HB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
 
 var (
 	file_internal_format_trackerpb_rollout_proto_rawDescOnce sync.Once

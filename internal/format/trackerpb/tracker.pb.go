@@ -476,8 +476,7 @@ type Hello struct {
 	// Its --fleet flag, or empty.
 	PinnedFleetName string `protobuf:"bytes,40,opt,name=pinned_fleet_name,json=pinnedFleetName,proto3" json:"pinned_fleet_name,omitempty"`
 	// The node reads TrackerMessage.record_patch.
-	AcceptsPatches              bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
-	AcceptsCompressedMembership bool `protobuf:"varint,70,opt,name=accepts_compressed_membership,json=acceptsCompressedMembership,proto3" json:"accepts_compressed_membership,omitempty"`
+	AcceptsPatches bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
 	// The node answers TrackerMessage.rereads.
 	AnswersRereads bool `protobuf:"varint,97,opt,name=answers_rereads,json=answersRereads,proto3" json:"answers_rereads,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -552,13 +551,6 @@ func (x *Hello) GetPinnedFleetName() string {
 func (x *Hello) GetAcceptsPatches() bool {
 	if x != nil {
 		return x.AcceptsPatches
-	}
-	return false
-}
-
-func (x *Hello) GetAcceptsCompressedMembership() bool {
-	if x != nil {
-		return x.AcceptsCompressedMembership
 	}
 	return false
 }
@@ -1716,7 +1708,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12\x17\n" +
-	"\ahas_log\x18\x1f \x01(\bR\x06hasLog\"\x88\x03\n" +
+	"\ahas_log\x18\x1f \x01(\bR\x06hasLog\"\xca\x02\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1724,9 +1716,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0ftracker_address\x18\x04 \x01(\tR\x0etrackerAddress\x121\n" +
 	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\x12*\n" +
 	"\x11pinned_fleet_name\x18( \x01(\tR\x0fpinnedFleetName\x12'\n" +
-	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
-	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembership\x12'\n" +
-	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\x88\x06\n" +
+	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12'\n" +
+	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\bF\x10G\"\x88\x06\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +

@@ -17,7 +17,7 @@ import (
 
 // relayFrom stores the answer of follower to a request for names.
 func (f *fixture) relayFrom(follower *fixture, names ...string) {
-	request := &trackerpb.RelayRequest{NodeNames: names, MembershipDigest: f.replica.GetDigest(), AcceptsUnreachable: true}
+	request := &trackerpb.RelayRequest{NodeNames: names, MembershipDigest: f.replica.GetDigest()}
 	response, err := follower.listRelayedReports(f.t.Context(), request)
 	require.NoError(f.t, err)
 	f.storeRelayedReports(response.GetNodes())

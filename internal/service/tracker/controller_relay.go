@@ -70,7 +70,7 @@ func (t *Tracker) newRelayRequest() *trackerpb.RelayRequest {
 	if !isLeader || t.handshakes.HasBacklog(now) { // the missing servers are then mostly in its own queue
 		return nil
 	}
-	request := &trackerpb.RelayRequest{MembershipDigest: t.replica.GetDigest(), NameDigests: t.computeNameDigests(1 + len(t.nodes)/namesPerBucket), AcceptsUnreachable: true}
+	request := &trackerpb.RelayRequest{MembershipDigest: t.replica.GetDigest(), NameDigests: t.computeNameDigests(1 + len(t.nodes)/namesPerBucket)}
 	for name, relayed := range t.controller.relayedReports {
 		if _, isMember := t.replica.FindMember(name); !isMember && !relayed.member.GetIsRemoved() {
 			request.NodeNames = append(request.NodeNames, name)
@@ -102,7 +102,7 @@ func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.Relay
 		}
 		known := t.nodes[entry.GetName()]
 		if entry.GetIsRemoved() || known == nil || !known.isReachable(now) {
-			if request.GetAcceptsUnreachable() && request.GetMembershipDigest() != t.replica.GetDigest() {
+			if request.GetMembershipDigest() != t.replica.GetDigest() {
 				response.Nodes = append(response.Nodes, &trackerpb.NodeStatus{Member: entry})
 			}
 			continue

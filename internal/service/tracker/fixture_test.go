@@ -100,7 +100,6 @@ func (n *fakeNode) buildReport() *trackerpb.NodeMessage {
 func (n *fakeNode) buildHello() *trackerpb.NodeMessage {
 	message := n.buildReport()
 	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID, PinnedFleetName: n.pinnedFleetName}
-	message.Hello.AcceptsCompressedMembership = true
 	message.Hello.Member.ExpireAfterMilliseconds = uint64(n.expireAfter.Milliseconds())
 	return message
 }

@@ -55,18 +55,6 @@ func TestBurstOfJoinsSharesFewEncodedDeltas(t *testing.T) {
 	})
 }
 
-func TestNodeOfAnEarlierVersionReceivesPlainEntries(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, earlier := newFixture(t), newFakeNode("earlier", "192.0.2.2:1")
-		f.startFleet(50)
-		f.connect(earlier)
-		earlier.session.hello.AcceptsCompressedMembership = false
-		message, err := f.takeMessage(earlier.session)
-		require.NoError(t, err)
-		require.Len(t, message.GetMembership().GetMembers(), 51)
-	})
-}
-
 func TestRecordAndConfirmationNeverPrecedeTheMembership(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

@@ -56,7 +56,7 @@ func (t *Tracker) addMembership(current *session, message *trackerpb.TrackerMess
 	}
 	from := *current.base
 	changes := t.batch.ListChanges(from.version)
-	if len(changes) >= minCompressedEntryCount && current.hello.GetAcceptsCompressedMembership() {
+	if len(changes) >= minCompressedEntryCount {
 		if t.batch.compressed[from.version] == nil {
 			t.batch.compressed[from.version], err = trackerpb.CompressMembership(changes)
 		}

@@ -196,7 +196,6 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			Member: member, InstanceId: c.session.instanceID,
 			AnswersRereads: c.session.rereadCopy != nil,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
-			AcceptsCompressedMembership: true,
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
