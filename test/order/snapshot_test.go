@@ -12,7 +12,9 @@ import (
 func (n *node) runWithoutMount(t *testing.T, script string) {
 	t.Helper()
 	directory := n.fleet.getPath(n.name)
-	output, err := exec.CommandContext(t.Context(), "sh", "-c", `umount "$1" && `+script+` && mount -o loop "$0" "$1"`, directory+".image", directory).CombinedOutput()
+	// The mount namespace of a concurrent test may keep the file system alive. Only a copy of the image is then a new mount.
+	script = `sync -f "$1" && umount "$1" && cp "$0" "$0.copy" && mv "$0.copy" "$0" && ` + script + ` && mount -o loop "$0" "$1"`
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, directory+".image", directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
