@@ -140,7 +140,7 @@ func TestOriginAsksAMemberThatReplacedItsTrackerForTheHolders(t *testing.T) {
 func requireReadinessWithoutFirstRelease(t *testing.T, fleet *Fleet, erasedPath string) {
 	t.Helper()
 	origin, metricsAddress := fleet.Origins[0], ReserveAddress(t)
-	fleet.StartAgent("ams", "r1")
+	fleet.waitUntilVoting(fleet.StartAgent("ams", "r1"))
 	stoppedAgent := fleet.StartAgent("ams", "r1")
 	waitForHolders(t, fleet, 3, "v2")
 	stoppedAgent.Stop()
