@@ -15,6 +15,8 @@ const (
 	// still catching up itself. When a whole fleet starts, the handshakes of every
 	// node's rounds would fill the uplinks (journal/record-gossip.md).
 	connectedCatchUpDelay = 15 * time.Second
+	// slowCatchUpTime is exceeded if the tracker has waited for most nodes. They may follow a recovery, which an exchange reveals.
+	slowCatchUpTime = 4 * time.Second
 	// catchUpWarningInterval separates the log lines of a node that cannot catch up.
 	catchUpWarningInterval = time.Minute
 	firstCatchUpWarning    = 10 * time.Second
@@ -24,6 +26,7 @@ const (
 // recent one, so it catches up at every start. A tracker without a record confirms only
 // that, so a node that has caught up without one does so again when it receives one.
 func (g *gossip) catchUp(ctx context.Context) {
+	startedAt, hadRecord := time.Now(), g.ledger.GetNewest() != nil
 	hasRecord := g.waitForConfirmation(ctx, g.session.WatchCaughtUp())
 	if ctx.Err() != nil {
 		return
@@ -36,6 +39,11 @@ func (g *gossip) catchUp(ctx context.Context) {
 	if ctx.Err() == nil {
 		close(g.recordConfirmed)
 		g.continuity.MarkConfirmed()
+	}
+	if hadRecord && time.Since(startedAt) > slowCatchUpTime {
+		for _, peer := range g.peers.selectPeriodicTargets(0) {
+			g.exchangeRecords(ctx, peer)
+		}
 	}
 }
 
