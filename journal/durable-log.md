@@ -39,7 +39,7 @@ The model has three voters and one spare process, and makes elections and foundi
 | `isolation`, `joined_*`, `catchup` and `stale_disk` in `service/agent` | Answers of peers as a confirmation | `confirmer_test.go` |
 | `checkpoint`, `replication` and `recorder` in `service/eventlog` | Copies of event logs, and a gap after one lost disk | `core/events/log_test.go`, `TestEventsOutlastTheRestoreOfASoleTracker` |
 | `TestCommandThatReachesNoServerCausesNoFork`, `TestEmptiedMemberDoesNotTakeTheFleetForOneWithoutServers`, `TestTwoTrackersAreBothNeeded` | A command needs servers, or both of two trackers | `TestSoleTrackerAloneConfirmsNoCommand`, `TestOriginCompletesAGroupOfTwoTrackers` |
-| `TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome` | It blocked `ballot.pb` | `TestRandomHistories` in both packages |
+| `TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome` | It blocked `ballot.pb` | None checks that the earlier command has ended |
 | `TestHaltOfAFirstReleaseOutlastsTheDisksOfTheTrackerAndTheFailedServer` | Resumption from servers | `TestLostStateHaltsAnUnfinishedPlan` |
 | `upgrade_{activation,first_version,fork,mixed_rack,plan,rollout,snapshot}_test.go` in `test/order` | Running beside earlier versions | `upgrade_released_test.go` |
 

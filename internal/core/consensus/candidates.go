@@ -68,6 +68,12 @@ func (r *Replica) resolveAddress(member *consensuspb.Voter) string {
 	return member.GetAddress()
 }
 
+// isPreparing reports whether invited answers, and so will be available once its disk has stored an identity.
+func (r *Replica) isPreparing(invited *Candidate) bool {
+	known := r.findPeer(&consensuspb.Voter{NodeName: invited.Name})
+	return known != nil && !known.status.GetHasDiskError()
+}
+
 func (r *Replica) isConnectedWithoutLog(member *consensuspb.Voter) bool {
 	candidate := r.candidates.byName[member.GetNodeName()]
 	return candidate != nil && !candidate.HasLog
@@ -142,7 +148,11 @@ func (r *Replica) inviteCandidates(nodes []*consensuspb.Voter, slotCount int) {
 	}
 	maps.DeleteFunc(set.rejectedAt, func(_ uint64, rejectedAt time.Time) bool { return r.now.Sub(rejectedAt) > rejectionTimeout })
 	for _, invited := range set.invited {
-		if r.now.Sub(previousTimes[invited.InstanceID]) > r.computeStatusTimeout() && r.describeAvailable(&consensuspb.Voter{NodeName: invited.Name}) == nil {
+		timeout := r.computeStatusTimeout()
+		if r.isPreparing(invited) {
+			timeout = max(timeout, maxPreparationTime)
+		}
+		if r.now.Sub(previousTimes[invited.InstanceID]) > timeout && r.describeAvailable(&consensuspb.Voter{NodeName: invited.Name}) == nil {
 			set.rejectedAt[invited.InstanceID] = r.now
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/core/consensus/consensustest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/durable"
 )
 
 func (w *world) requireRefusal(text string) {
@@ -125,6 +126,19 @@ func TestCommandsAwaitAVoterThatASnapshotHasForgotten(t *testing.T) {
 	w.requireRefusal("waits for node-2")
 	w.start(successor)
 	w.requireCommand() // It fails unless the history includes the confirmed command.
+}
+
+func TestFirstCommandWaitsForNodesWithSlowDisks(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.schedule(collectionTime-time.Millisecond, func() {
+		for _, node := range w.nodes {
+			node.HungUntil = w.getTime().Add(durable.WriteTimeout - 100*time.Millisecond)
+			w.replaceDisk(node, consensustest.Disk{}, lost)
+		}
+	})
+	w.formGroup(w.trackers...)
+	_, nodes := w.trackers[0].Replica.ListMembers()
+	require.Len(t, nodes, 2)
 }
 
 func TestOriginVotesAmongManyServersThatCannotBeDialed(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	stabilityDelay = 3 * probeInterval
 	// maxSettlingTime bounds the time for which a search for voters delays the confirmation of commands.
 	maxSettlingTime = 6 * time.Second
+	// maxPreparationTime replaces it while an invited node answers, since its disk may be slow.
+	maxPreparationTime = 20 * time.Second
 )
 
 // leadMembers makes the next change of members, if one is due.
@@ -56,8 +58,11 @@ func (r *Replica) leadMembers() {
 
 // isSettled reports whether the leader has no change of members to make, or has tried for maxSettlingTime.
 func (r *Replica) isSettled() bool {
-	since := r.candidates.unsettledSince
-	if !since.IsZero() && r.now.Sub(since) > maxSettlingTime {
+	since, timeout := r.candidates.unsettledSince, maxSettlingTime
+	if len(r.getConfiguration().GetVoters()) == 1 && slices.ContainsFunc(r.candidates.invited, r.isPreparing) {
+		timeout = maxPreparationTime
+	}
+	if !since.IsZero() && r.now.Sub(since) > timeout {
 		return true
 	}
 	return since.IsZero() && r.candidates.reviewed == r.getConfiguration() && r.hasTrackersOfHead()
