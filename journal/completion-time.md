@@ -100,6 +100,50 @@ The 14 seeds of `TestHealthyServerAmongMixedDegradationsIsNearItsFloor` went fro
 
 Wrong guesses: a lease that is late by a later one *on the same path* gained 0.1 with a slow egress, but took two degraded racks to 6 floors. Without an allowance for slow start, a link of 150 ms carried 8.8 GB in 12 s instead of 10.0.
 
+## What each old rule gains
+
+Each row disables one rule of `c0ddc4a6`'s scheduler, beside the new neighbor count. *Real* has one to four servers per rack. *Small* was run on 29 cases for every rule, and the row has the case that changed most, or for which the rule was written.
+
+| Rule | Case | Real: with, without | Small: with, without | Now |
+|---|---|---|---|---|
+| Slow transit sites (`slowrelay.go`) | A transit site at 15% | 1.06, 6.95 | 1.21, 6.35 | Kept |
+| Blocked racks (`blocked.go`) | A site's only copy is behind 2% | 1.06, over 11 | 1.14, 2.54 | Kept |
+| Bypass of a site's suppliers (`bypass.go`) | The only rack with the base is at 2%; floors | 1.08, over 11 | 1.49, 53 | Kept |
+| A trial of an idle path | A late rack, and an origin at 0.4%; floors | 1.08, no result | 1.55, 26 | Kept |
+| Slower sites yield the seed (`seedyield.go`) | One of the origin's two racks at 1% | 1.05, 1.15 | 1.24, 1.32 | Kept |
+| Peers that cannot serve (`nonserving.go`) | Three of four accept no connections | 1.08, 2.67 | 1.97, 2.20 | Replaced; small: 1.47 |
+| Outpaced racks | One of the origin's two racks at 1% | 1.05, 1.05 | No loss | Replaced, since `target/small/407` needs it |
+| Late members, as the new rule | One member of each rack at 30% | 1.13, 1.14 | 1.10, 1.40 | Replaces slow members |
+| Estimates for a new rack | A rack joins | 1.05, 1.05 | No loss | Deleted |
+| Bypass of a rack's base holders | The only one is at 0.1%; floors | 1.05, 1.05 | No loss | Deleted |
+| Excess leases are cancelled | A rack falls to 2% | 1.05, 1.05 | 1.11, 1.16 | Deleted |
+| A trial beyond the origin's quota | One of the origin's two racks at 1% | 1.05, 1.05 | No loss | Deleted |
+| Slow ingress | A rack falls to 2% | 1.05, 1.05 | 1.11, 1.30 | Kept for short rollouts |
+| Overdue leases are cancelled | A supplier of another site at 5% | 1.05, 1.05 | 1.12, 1.32 | Likewise |
+| A rack that is behind catches up | One of the origin's two racks at 1% | 1.05, 1.05 | 1.24, 1.29 | Likewise |
+| A scheduler behind a slow uplink hands over | Its uplink is at 1% | 1.07, 1.07 | 1.18, 1.23 | Likewise |
+| An idle complete rack sends one piece | A late rack; floors | 1.08, 1.08 | No loss | Kept: a test of long links fails without it |
+| Late starts | A rack joins | 1.05, 1.05 | No loss | Kept: a site that triples needs it |
+
+Direct imports and their permits were not ablated: a server that reaches only the origin has no other supply. `transit.go` divides caps, and `starved.go` explains stalls.
+
+**The swarm did not shrink.** This work left the parameters at 58 and removed about six constants; with the other changes of this version there are 59 parameters and 128 constants, against 58 and 129 by the same count.
+An estimate exists only for a source that is in use. The rules that gain most all decide when to try one that is not, so comparing completion times cannot replace them.
+Six others gain nothing at real size, but the lab's fault scenarios are short, and would be slower without them.
+
+## Results
+
+Measured on real processes, one run each unless a range is given, at a load average of about 130 on 32 cores. A full-rate port needs 24 s.
+
+| Scenario | `c0ddc4a6` | Now | Copies into a rack |
+|---|---|---|---|
+| `cloud/mixed-ports` | 1.97 in an earlier test; simulated 2.26 | 1.17 | 1.07 |
+| `cloud/changing-ports` | Simulated 1.95 | 1.16 | 1.05 |
+| `cloud/burst` | 1.39 in an earlier test | 1.14 | |
+| Ports at a quarter of the uplink, 160 MB, three runs | 1.37 | 1.13 to 1.19 | 1.03 to **1.18**; not traced |
+| Half of the racks lack the base, 150 MB: those racks; the others | 1.5 | 1.27; 1.27 | 0.68 |
+| `service/peak` on two racks: upload slowdown; streams' p99 | 1.62; 27.1 ms | 1.62; 26.9 ms | 1.01 |
+
 ## Slow transit sites
 
 No estimate exists for a route that is not in use, so these stay trials. Their one-seed tests flipped between two outcomes with every unrelated change, which exposed these faults.
