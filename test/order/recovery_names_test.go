@@ -24,8 +24,7 @@ func (f *fleet) publishNumbered(site int, prefix string, first, last int) {
 // selectIsolatedHistory starts the isolated nodes of splitFleet, and selects their history, in which activeName is active.
 func (f *fleet) selectIsolatedHistory(isolated []*node, activeName string) {
 	f.tb.Helper()
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	f.runCommand(1, "trackers", "recover", "--release", activeName).RequireSuccess(f.tb)
 	f.requireFinal(activeName)
 }

@@ -55,8 +55,7 @@ func TestCrashAfterARecoveryRollsNoSucceededPlanBack(t *testing.T) {
 	f.waitUntilActive("discarded", f.agents[1])
 
 	f.agents[0].eraseDisk() // Only the state of the selected history's tracker shows the success.
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	f.trackers = append(f.trackers, isolated[0])
 	f.runCommand(1, "trackers", "recover", "--release", "v2").RequireSuccess(t)
 	f.waitUntilActive("v2", f.agents[1])
@@ -79,8 +78,7 @@ func TestRecoveryRollsNoServerToAFailedRelease(t *testing.T) {
 	})
 	f.publish(1, "discarded").RequireSuccess(t)
 	f.waitUntilActive("discarded", f.agents[1:]...)
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	f.runCommand(1, "trackers", "recover", "--release", "bad").RequireFailure(t, 1, "the group is recovered", `cannot roll back to release "bad"`)
 	require.Equal(t, []string{"discarded", "discarded"}, []string{f.agents[1].readActive(), f.agents[2].readActive()})
 	f.runCommand(1, "rollback", "v1", "--wait").RequireSuccess(t)

@@ -152,14 +152,22 @@ func (f *fleet) splitSites(runIsolated func(*fleet), recoveryArgs ...string) (is
 	return isolated
 }
 
+// reconnectIsolatedSite starts the result of splitSites, and waits until the fleet reports its history.
+// The tracker starts last: a node with a tracker gossips only every two minutes on average.
+func (f *fleet) reconnectIsolatedSite(isolated []*node) {
+	f.tb.Helper()
+	startNodes(isolated[1:]...)
+	f.waitForStatus("the fleet has two histories")
+	startTrackers(isolated[0])
+}
+
 func TestReturningSiteReportsItsOwnHistory(t *testing.T) {
 	t.Parallel()
 	f, isolated := splitFleet(t, func(f *fleet) {
 		f.publish(0, "fix").RequireSuccess(t)
 		f.waitUntilActive("fix", f.agents[0])
 	})
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	for _, command := range []string{"resume", "trackers", "releases", "limit"} {
 		require.Contains(t, f.runCommand(1, command, "--json").RequireSuccess(t).Stdout, "two histories", command)
 	}
@@ -181,8 +189,7 @@ func TestRotationDoesNotOverrideALaterRecovery(t *testing.T) {
 		f.rotateKeyWithoutQuorum(rotated)
 	})
 	f.publish(1, "v2").RequireSuccess(t)
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	require.Equal(t, "v2", f.getStatus().TargetRelease)
 
 	requireRefused(t, f.runCommand(1, "trackers", "recover", "--release", "v2"), "rotate-key")
@@ -199,8 +206,7 @@ func TestRotationsFromOneParentIssueDistinctKeys(t *testing.T) {
 		f.rotateKeyWithoutQuorum(earlier)
 	}, "--rotate-key")
 	f.runCommand(1, append([]string{"pause"}, earlier...)...).RequireFailure(t, 1, "key rotation")
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	requireRefused(t, f.runCommand(1, append([]string{"trackers", "recover"}, earlier...)...), "--rotate-key")
 }
 
@@ -214,8 +220,7 @@ func TestEarlierKeyCannotMergeAwayALaterRotation(t *testing.T) {
 		}
 	})
 	f.runCommand(1, "rotate-key").RequireSuccess(t)
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	requireRefused(t, f.runCommand(1, append([]string{"trackers", "recover"}, earlier...)...), "--rotate-key")
 	f.runCommand(1, "trackers", "recover", "--rotate-key").RequireSuccess(t)
 	f.requireFinal("v1")
@@ -322,8 +327,7 @@ func TestServersKeepADiscardedLaterReleaseUntilARollback(t *testing.T) {
 		f.runCommand(0, "certificate", "revoke", strings.Repeat("1f", 20)).RequireSuccess(t)
 	})
 	f.runCommand(1, "limit", "--site-link", "500Mbit").RequireSuccess(t)
-	startNodes(isolated...)
-	f.waitForStatus("the fleet has two histories")
+	f.reconnectIsolatedSite(isolated)
 	f.trackers = append(f.trackers, isolated[0])
 	output := f.runCommand(1, "trackers", "recover").RequireSuccess(t).Stdout
 	require.Contains(t, output, `publish "fix" in channel default`)

@@ -31,7 +31,8 @@ const (
 	maxWholeOfferSize = 8 << 10
 	// gossipTimeout allows for a TLS handshake behind piece traffic on an uplink.
 	gossipTimeout = 3 * time.Second
-	// gossipInterval is the mean time between exchanges while no tracker is connected.
+	// gossipInterval is the mean time between exchanges while no tracker is connected, or while the node knows of
+	// a second history, whose recovery may omit its tracker.
 	gossipInterval = 4 * time.Second
 	// connectedGossipInterval applies otherwise. These exchanges deliver a
 	// record that a connected tracker lacks or withholds.
@@ -102,7 +103,7 @@ func (g *gossip) run(ctx context.Context) {
 		case <-timer.C:
 			timer.Reset(addJitter(gossipInterval))
 			g.ledger.RetryStore()
-			if !g.session.IsConnected() || rand.N(connectedGossipInterval) < gossipInterval {
+			if !g.session.IsConnected() || len(g.ledger.ListForks()) > 0 || rand.N(connectedGossipInterval) < gossipInterval {
 				targets = g.peers.selectPeriodicTargets(int(unansweredRoundCount.Add(1)) - 1)
 			}
 			if !g.session.IsConnected() { // A node that has joined since may be the only one with a tracker.
