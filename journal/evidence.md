@@ -22,7 +22,7 @@ The old design is in commit `c0ddc4a6`, and [rollout-controller.md](rollout-cont
 | When does a halt end? | It is derived anew only when the number of failures falls, which only a command causes | Deriving it in each pass: joining servers ended a halt by a majority. |
 | Failures at an earlier position of a release | Copied once, when the rollout starts | Looked up through a chain of rollouts at every use |
 | Lost state | Unfinished rollouts halt, and do not roll back | Restoring failures from servers, 600 lines. One position remains: a server reports the last success, or every finished plan would halt. |
-| A dead server's slot | Held against its own release; other releases keep one slot | Freed at once: 3 of 8 out of service. Always held: in a rack of 4, a dead server would block the rollback. |
+| A dead server's slot | Held; a release that it has not heard of keeps one slot | Freed at once: 3 of 8 out of service. Always held: in a rack of 4, a dead server would block the rollback. |
 | Two channels on one server | One slot, and a lock on the server for hooks with a drain | One grant at a time: reverts and undrains have no grant, so they would still overlap. |
 | A failed server | It takes a slot only while it has another release to activate | Always: one tolerated failure would block a rack of 4. |
 
@@ -32,6 +32,8 @@ The old design is in commit `c0ddc4a6`, and [rollout-controller.md](rollout-cont
 - **An empty state beside a published release is a lost one.** A new fleet's first `publish` can commit before the controller's first pass, and nearly every simulated fleet then started halted. A tracker now decides by the first record that it sees.
 - **A retry on an absent server is a failure again.** Seed 70 of the simulation found the halt ending at that server's return, without a command. A retry now waits like any silence.
 - **An interrupted hook needs no stored flag.** A hook that kills its agent then repeats during a `pause`, and keeps the server from downloading the fix. With a flag alone, a recorded history did not converge: three agents died in that hook at every start. The third death in a row now fails the hook.
+- **Only a grant makes an absent server count.** A model's recorded history cut off two servers whose drains a rollback had cancelled, and 4 of 8 were out of service. The last report now counts too.
+- **A hook's timeout is wall time.** The same tester suspended an agent for 9 s during a 2 s hook, and the plan rolled back. A timeout now counts only the time in which the agent runs.
 
 ## Costs
 

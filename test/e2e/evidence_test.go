@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -163,4 +165,18 @@ func TestFailedFirstDrainBlocksNoChannelThatWaitsForTheServer(t *testing.T) {
 	fleet.waitForServer(fleet.Agents[0], "staged", "pre-activation hook is running")
 	gate.create(t)
 	publish.Wait().RequireSuccess(t)
+}
+
+func TestSuspendedAgentFailsNoHook(t *testing.T) {
+	t.Parallel()
+	const hookTimeout = 5 * time.Second
+	log, gate := newHookLog(t), newGateFile(t)
+	fleet := startRack(t, 1, "--activation-hook", log.buildCommand("$1")+"; "+gate.buildWait(), "--health-check", "true", "--hook-timeout", hookTimeout.String())
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--copies", "1")
+	log.waitForLineCount(t, 1)
+	fleet.Agents[0].SendSignal(syscall.SIGSTOP)
+	gate.create(t)
+	time.Sleep(hookTimeout) // the duration of the fault
+	fleet.Agents[0].SendSignal(syscall.SIGCONT)
+	fleet.MustRun("activate", "v1", "--wait")
 }

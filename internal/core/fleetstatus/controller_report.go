@@ -16,7 +16,7 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 		pinnedName = c.AssignedRelease
 	}
 	return rollout.Report{
-		RunningName: runningName, RunningPosition: c.ActivePosition, PinnedName: pinnedName,
+		RunningName: runningName, RunningPosition: c.ActivePosition, AssignedName: c.AssignedRelease, PinnedName: pinnedName,
 		IsLoaded: c.ActiveRelease != "" && (c.HookState == HookNone || c.HookState == HookSucceeded),
 		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsOutOfService: c.IsOutOfService,
 		IsCordoned: c.IsCordoned, BootID: c.BootID, HealthyPeriodID: c.HealthyPeriodID,

@@ -14,7 +14,7 @@ const (
 	outageNone outage = iota
 	// outageBroken is that of a failed or unhealthy server with another release to activate. It takes the next slot.
 	outageBroken
-	// outageAbsent is that of an absent server with a grant.
+	// outageAbsent is that of an absent server with a grant, or whose last report was out of service.
 	outageAbsent
 	// outageActivating is that of a server with a grant, a drain or a hook, in any channel.
 	outageActivating
@@ -65,6 +65,8 @@ func measureCapacity(passes []*pass) map[topology.Location]*rack {
 
 func (p *pass) classifyReport(server *Server) outage {
 	switch {
+	case server.isAbsent() && server.Report.IsOutOfService && !p.isAccountedFor(server.Name):
+		return outageAbsent
 	case server.isAbsent():
 		return outageNone
 	case server.Report.IsOutOfService:
@@ -74,6 +76,16 @@ func (p *pass) classifyReport(server *Server) outage {
 	default:
 		return outageNone
 	}
+}
+
+// isAccountedFor reports whether the last entry of the server is a failure, or one that clear-halt has accepted.
+func (p *pass) isAccountedFor(nodeName string) bool {
+	for _, rollout := range slices.Backward(p.Rollouts) {
+		if entry, hasEntry := rollout.Entries[nodeName]; hasEntry {
+			return entry.Cause != "" || entry.Phase == PhaseExcused
+		}
+	}
+	return false
 }
 
 // classifyEntry accepts a nil server, which has expired.
@@ -101,20 +113,20 @@ func (r *rack) takeSlot(next request) bool {
 	return true
 }
 
-// hasSlot applies the limit of the whole rack, or else that of the channel. An absent server keeps its slot. But it leaves
-// one to every release other than the unproven one that it was activating, so that a dead server blocks no rollback or fix.
+// hasSlot applies the limit of the whole rack, or else that of the channel. An absent server keeps its slot.
+// But it leaves one to a release that it has not heard of, so that a dead server blocks no later rollback or fix.
 func (r *rack) hasSlot(next request, isWholeRack bool) bool {
 	servers := next.racks[next.server.Location]
 	if isWholeRack && len(r.servers) > len(servers) {
 		servers = slices.Collect(maps.Values(r.servers))
 	}
 	var counts [outageActivating + 1]int
-	isUnproven := next.isOpen && getMaxFailureCount(servers) > 0
+	keepsSlots := getMaxFailureCount(servers) > 0
 	for name, kind := range r.outages {
 		hasOwnGrant := next.rollout.Entries[name].Phase == PhaseGranted
 		switch {
 		case !isWholeRack && !hasOwnGrant && next.byName[name] == nil:
-		case kind == outageAbsent && hasOwnGrant && isUnproven:
+		case kind == outageAbsent && keepsSlots && (hasOwnGrant || next.isDrainedForRelease(name)):
 			counts[outageActivating]++
 		case kind != outageBroken || r.outages[next.server.Name] != outageBroken:
 			counts[kind]++
@@ -122,6 +134,12 @@ func (r *rack) hasSlot(next request, isWholeRack bool) bool {
 	}
 	slotCount := len(servers) * getMaxReloadPercent(servers) / 100
 	return counts[outageActivating]+counts[outageBroken] < max(slotCount-counts[outageAbsent], 1)
+}
+
+// isDrainedForRelease reports whether the last report of the server was out of service on its way to the release of the rollout.
+func (s *scope) isDrainedForRelease(nodeName string) bool {
+	server := s.byName[nodeName]
+	return server != nil && server.Report.IsOutOfService && server.Report.AssignedName == s.rollout.ReleaseName
 }
 
 // getMaxReloadPercent returns the lowest value that any of servers has reported.

@@ -42,16 +42,24 @@ func TestGrantNamesItsFallback(t *testing.T) {
 }
 
 func TestRackLimitCountsEveryServerThatIsOutOfService(t *testing.T) {
+	cutOff := func(servers []Server, assignedName string) {
+		for index := range servers {
+			server := &servers[index]
+			server.Presence, server.Report.IsOutOfService, server.Report.AssignedName = PresenceSilent, true, assignedName
+		}
+	}
 	// The rack has 8 servers and 2 slots. Servers 0 to 3 request v2, and the others run it.
 	for name, test := range map[string]struct {
 		edit     func(own, other []Server)
 		expected []int
 	}{
-		"idle rack":                {func(_, _ []Server) {}, []int{0, 1}},
-		"drain without a grant":    {func(own, _ []Server) { own[7].Report.IsOutOfService = true }, []int{0}},
-		"hook of another channel":  {func(_, other []Server) { other[7].Report.IsOutOfService = true }, []int{0}},
-		"drained servers go first": {func(own, _ []Server) { own[2].Report.IsOutOfService, own[3].Report.IsOutOfService = true, true }, []int{2, 3}},
-		"unhealthy server":         {func(own, _ []Server) { own[3].Report.Health = HealthUnhealthy }, []int{0, 3}},
+		"idle rack":                  {func(_, _ []Server) {}, []int{0, 1}},
+		"drain without a grant":      {func(own, _ []Server) { own[7].Report.IsOutOfService = true }, []int{0}},
+		"hook of another channel":    {func(_, other []Server) { other[7].Report.IsOutOfService = true }, []int{0}},
+		"drained servers go first":   {func(own, _ []Server) { own[2].Report.IsOutOfService, own[3].Report.IsOutOfService = true, true }, []int{2, 3}},
+		"drained, and then cut off":  {func(own, _ []Server) { cutOff(own[2:4], "v2") }, nil},
+		"cut off before the command": {func(own, _ []Server) { cutOff(own[2:4], "v1") }, []int{0}},
+		"unhealthy server":           {func(own, _ []Server) { own[3].Report.Health = HealthUnhealthy }, []int{0, 3}},
 		"unhealthy, and downloading": {func(own, _ []Server) {
 			own[3].Report.Health, own[3].Report.AwaitedPosition = HealthUnhealthy, record.Position{}
 		}, []int{0}},

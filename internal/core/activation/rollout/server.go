@@ -39,6 +39,8 @@ type Report struct {
 	LastGoodPosition record.Position
 	// AwaitedPosition is that of the verified release for which the server requests or uses a grant, or zero.
 	AwaitedPosition record.Position
+	// AssignedName is that of the release which the server is to run.
+	AssignedName string
 	// PinnedName is that of the release which the server finishes, although a later one may replace it, or is empty.
 	PinnedName string
 	// IsActivating is set while the server uses that grant.

@@ -61,16 +61,17 @@ func (h Hook) drain(ctx context.Context, input hookInput) error {
 
 // load runs Command, and then HealthCheck until it passes.
 func (h Hook) load(ctx context.Context, input hookInput) error {
-	startedAt := time.Now()
-	if err := runCommand(ctx, "activation-hook", h.Command, h.Timeout, input); err != nil {
+	_, timeout := startRunningTimeout(ctx, h.Timeout)
+	err := runCommand(ctx, "activation-hook", h.Command, h.Timeout, input)
+	remainingTime := timeout.stop() // A slow disk in onExit is no fault of the release.
+	if err != nil {
 		return err
 	}
-	remainingTime := h.Timeout - time.Since(startedAt) // A slow disk in onExit is no fault of the release.
 	if input.onExit != nil && h.HealthCheck.Command != "" {
 		input.onExit(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, remainingTime)
-	defer cancel()
+	ctx, timeout = startRunningTimeout(ctx, remainingTime)
+	defer timeout.stop()
 	if err := h.HealthCheck.waitUntilHealthy(ctx, input); err != nil {
 		return fmt.Errorf("the health check has not passed within %s: %w", h.Timeout, err)
 	}
@@ -83,8 +84,8 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 	if script == "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, running := startRunningTimeout(ctx, timeout)
+	defer running.stop()
 	supervisor, err := startSupervisor(input.output)
 	if err != nil {
 		return fmt.Errorf("start hook supervisor: %w", err)
