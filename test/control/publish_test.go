@@ -84,3 +84,14 @@ func TestReleaseThatFailsLateSparesMostServers(t *testing.T) {
 	w.runFor(quiescenceTime)
 	knownissue.ExpectFailure(t, "publish has no bake", len(w.listSwitchedNames()) > len(w.servers)/2)
 }
+
+func TestCrashOfACanaryWithoutHooksIsNoFailure(t *testing.T) {
+	w := newWorld(t, 1, func(config *agentstate.Config) {
+		config.HasActivationHook, config.HasPreActivationHook, config.HasHealthCheck = false, false, false
+	}, 4)
+	w.requireCommit(record.ActionStage, w.stageRelease("v2", record.Selector{Server: canaryName}))
+	w.waitUntil("the entry of the canary", func() bool { return w.findRollout("v2").GetEntry(canaryName).HasLoaded() })
+	w.findServer(canaryName).rebootHost()
+	w.runFor(quiescenceTime)
+	require.Empty(t, w.listFailedNames())
+}

@@ -427,22 +427,20 @@ func (x *RackHalt) GetHalt() uint32 {
 
 // RolloutChange has every field of a rollout, but only the entries that have changed.
 type RolloutChange struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Position    *recordpb.Position     `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	ReleaseName string                 `protobuf:"bytes,2,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
-	Result      uint32                 `protobuf:"varint,3,opt,name=result,proto3" json:"result,omitempty"`
-	StepIndex   uint32                 `protobuf:"varint,4,opt,name=step_index,json=stepIndex,proto3" json:"step_index,omitempty"`
-	IsBaking    bool                   `protobuf:"varint,5,opt,name=is_baking,json=isBaking,proto3" json:"is_baking,omitempty"`
-	Halt        uint32                 `protobuf:"varint,6,opt,name=halt,proto3" json:"halt,omitempty"`
-	RackHalts   []*RackHalt            `protobuf:"bytes,7,rep,name=rack_halts,json=rackHalts,proto3" json:"rack_halts,omitempty"`
-	Entries     []*RolloutEntry        `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
-	// entries has all of them.
-	ReplacesEntries bool   `protobuf:"varint,17,opt,name=replaces_entries,json=replacesEntries,proto3" json:"replaces_entries,omitempty"`
-	MissingCount    uint32 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	ToleratedCount  uint32 `protobuf:"varint,14,opt,name=tolerated_count,json=toleratedCount,proto3" json:"tolerated_count,omitempty"`
-	FailureCount    uint32 `protobuf:"varint,18,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	LacksHistory    bool   `protobuf:"varint,19,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
-	HasPlan         bool   `protobuf:"varint,20,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Position       *recordpb.Position     `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	ReleaseName    string                 `protobuf:"bytes,2,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
+	Result         uint32                 `protobuf:"varint,3,opt,name=result,proto3" json:"result,omitempty"`
+	StepIndex      uint32                 `protobuf:"varint,4,opt,name=step_index,json=stepIndex,proto3" json:"step_index,omitempty"`
+	IsBaking       bool                   `protobuf:"varint,5,opt,name=is_baking,json=isBaking,proto3" json:"is_baking,omitempty"`
+	Halt           uint32                 `protobuf:"varint,6,opt,name=halt,proto3" json:"halt,omitempty"`
+	RackHalts      []*RackHalt            `protobuf:"bytes,7,rep,name=rack_halts,json=rackHalts,proto3" json:"rack_halts,omitempty"`
+	Entries        []*RolloutEntry        `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	MissingCount   uint32                 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	ToleratedCount uint32                 `protobuf:"varint,14,opt,name=tolerated_count,json=toleratedCount,proto3" json:"tolerated_count,omitempty"`
+	FailureCount   uint32                 `protobuf:"varint,18,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	LacksHistory   bool                   `protobuf:"varint,19,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	HasPlan        bool                   `protobuf:"varint,20,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
 	// Only in a state of the fifth or sixth version: the failures of earlier rollouts with release_name count too.
 	V6InheritsFailures bool `protobuf:"varint,8,opt,name=v6_inherits_failures,json=v6InheritsFailures,proto3" json:"v6_inherits_failures,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -533,13 +531,6 @@ func (x *RolloutChange) GetEntries() []*RolloutEntry {
 		return x.Entries
 	}
 	return nil
-}
-
-func (x *RolloutChange) GetReplacesEntries() bool {
-	if x != nil {
-		return x.ReplacesEntries
-	}
-	return false
 }
 
 func (x *RolloutChange) GetMissingCount() uint32 {
@@ -1052,7 +1043,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xf4\x04\n" +
+	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xc3\x04\n" +
 	"\rRolloutChange\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12\x16\n" +
@@ -1063,15 +1054,14 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\x04halt\x18\x06 \x01(\rR\x04halt\x12=\n" +
 	"\n" +
 	"rack_halts\x18\a \x03(\v2\x1e.rackswarm.tracker.v1.RackHaltR\trackHalts\x12<\n" +
-	"\aentries\x18\t \x03(\v2\".rackswarm.tracker.v1.RolloutEntryR\aentries\x12)\n" +
-	"\x10replaces_entries\x18\x11 \x01(\bR\x0freplacesEntries\x12#\n" +
+	"\aentries\x18\t \x03(\v2\".rackswarm.tracker.v1.RolloutEntryR\aentries\x12#\n" +
 	"\rmissing_count\x18\r \x01(\rR\fmissingCount\x12'\n" +
 	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\x12#\n" +
 	"\rfailure_count\x18\x12 \x01(\rR\ffailureCount\x12#\n" +
 	"\rlacks_history\x18\x13 \x01(\bR\flacksHistory\x12\x19\n" +
 	"\bhas_plan\x18\x14 \x01(\bR\ahasPlan\x120\n" +
 	"\x14v6_inherits_failures\x18\b \x01(\bR\x12v6InheritsFailuresJ\x04\b\n" +
-	"\x10\rJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\"h\n" +
+	"\x10\rJ\x04\b\x0f\x10\x12\"h\n" +
 	"\x0eLoadedPosition\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\xe5\x02\n" +

@@ -84,33 +84,44 @@ func (v *View) findDueAttempt() Attempt {
 		return Attempt{}
 	}
 	activation := v.newActivation()
-	isIntact := v.isVerified(v.Current) && !v.IsSymlinkLost()
-	canReload := isIntact && !v.isReloadWithheld()
+	// A drain continues into an activation that is about to be granted.
 	isUndrainDue := v.IsDrained && (activation == Attempt{} || !v.inputs.HasController)
 	switch {
 	case v.isPermitted(activation):
 		return activation
 	case v.NeedsRevert() && v.isVerified(v.Fallback) && !v.mayHavePassed(v.Fallback.Position):
 		return Attempt{Purpose: PurposeRevert, Release: v.Fallback, Action: ActionSwitch}
-	case v.IsSymlinkLost() && v.isVerified(v.Current) && v.canRelink():
+	case v.canRelink():
 		return Attempt{Purpose: PurposeRelink, Release: v.Current, Action: ActionSwitch}
-	case isUndrainDue && (isIntact && v.hasSucceeded() && !v.mayHavePassed(v.Current.Position) || canReload && v.canUndrainPendingHook()):
+	case isUndrainDue && v.canUndrainCurrent():
 		return Attempt{Purpose: PurposeUndrain, Release: v.Current, Action: ActionLoad}
 	case isUndrainDue && v.canUndrainLinked():
 		return Attempt{Purpose: PurposeUndrain, Release: v.describeLinked(), Action: ActionLoad}
 	case v.isDelegationDue(isUndrainDue):
 		return Attempt{Purpose: PurposeUndrain, Action: ActionDelegateDrain}
-	case activation == Attempt{} && canReload && v.HookState == fleetstatus.HookPending:
+	case activation == Attempt{} && v.HookState == fleetstatus.HookPending && v.canReload():
 		return v.prependDrain(Attempt{Purpose: PurposeRepeat, Release: v.Current, Action: ActionLoad, NeedsGrant: true})
 	default:
 		return activation
 	}
 }
 
-// canUndrainPendingHook reports whether the hook of Current may run without a grant although it has not succeeded.
-// Its repetition would need another drain, which is no option after a failed one.
-func (v *View) canUndrainPendingHook() bool {
-	return v.Current != Release{} && v.Current == v.LastGood || v.HookState == fleetstatus.HookPending && v.Failure.Action == ActionDrain
+// canUndrainCurrent reports whether the hook of Current may run without a grant. Unless that has
+// succeeded before, its repetition would need another drain, which is no option after a failed one.
+func (v *View) canUndrainCurrent() bool {
+	switch {
+	case v.hasSucceeded():
+		return v.isCurrentUsable()
+	case v.Current == v.LastGood, v.HookState == fleetstatus.HookPending && v.Failure.Action == ActionDrain:
+		return v.canReload()
+	default:
+		return false
+	}
+}
+
+// isCurrentUsable reports whether the symlink names the verified Current, and the service has loaded no later release.
+func (v *View) isCurrentUsable() bool {
+	return v.isVerified(v.Current) && !v.IsSymlinkLost() && !v.mayHavePassed(v.Current.Position)
 }
 
 // newActivation returns the attempt for Assigned if that is verified, or zero.
@@ -148,11 +159,12 @@ func (v *View) isPermitted(attempt Attempt) bool {
 	return attempt != Attempt{} && (!attempt.NeedsGrant || v.inputs.Assignment.Grant.Position == attempt.Release.Position)
 }
 
-// isReloadWithheld reports whether the hook of Current must not run again. It could return the service to a
-// withdrawn or replaced release, or kill the agent before that has downloaded the fix.
-func (v *View) isReloadWithheld() bool {
+// canReload is false if the hook of Current could return the service to a withdrawn
+// or replaced release, or kill the agent before that has downloaded the fix.
+func (v *View) canReload() bool {
 	yieldsToFix := v.InterruptionCount > 0 && v.Assigned != nil
-	return v.mayHavePassed(v.Current.Position) || v.isLeavingWithdrawnRelease() || yieldsToFix || v.isInterruptedHookPaused()
+	isWithheld := v.isLeavingWithdrawnRelease() || yieldsToFix || v.isInterruptedHookPaused()
+	return v.isCurrentUsable() && !isWithheld
 }
 
 func (v *View) isInterruptedHookPaused() bool {
@@ -163,8 +175,10 @@ func (v *View) isLeavingWithdrawnRelease() bool {
 	return v.Assigned != nil && (v.Assigned.IsRollback || v.isWithdrawn(v.Current, v.Assigned.Position))
 }
 
+// canRelink reports whether the server is to restore its lost symlink. It never moves one back.
 func (v *View) canRelink() bool {
-	return v.linked.Position.Compare(v.Current.Position) <= 0 && !v.isLeavingWithdrawnRelease()
+	isOutdated := v.linked.Position.Compare(v.Current.Position) > 0 || v.isLeavingWithdrawnRelease()
+	return v.IsSymlinkLost() && v.isVerified(v.Current) && !isOutdated
 }
 
 // isAttemptSuperseded reports whether Attempt ends early: before its switch once its release

@@ -58,11 +58,7 @@ func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange
 		for _, location := range slices.SortedFunc(maps.Keys(rollout.RackHalts), topology.Location.Compare) {
 			encoded.RackHalts = append(encoded.RackHalts, &trackerpb.RackHalt{Site: location.Site, Rack: location.Rack, Halt: uint32(rollout.RackHalts[location])})
 		}
-		nodeNames := listChangedNames(cmp.Or(previous.FindRollout(rollout.Position), &Rollout{}).Entries, rollout.Entries)
-		if encoded.ReplacesEntries = len(nodeNames) > len(rollout.Entries); encoded.GetReplacesEntries() {
-			nodeNames = slices.Sorted(maps.Keys(rollout.Entries))
-		}
-		for _, nodeName := range nodeNames {
+		for _, nodeName := range listChangedNames(cmp.Or(previous.FindRollout(rollout.Position), &Rollout{}).Entries, rollout.Entries) {
 			encoded.Entries = append(encoded.Entries, encodeEntry(nodeName, rollout.Entries[nodeName]))
 		}
 		change.Rollouts = append(change.Rollouts, encoded)
@@ -128,7 +124,7 @@ func (c *Channel) applyRolloutChange(previous Channel, change *trackerpb.Rollout
 	for _, halt := range change.GetRackHalts() {
 		rollout.raiseRackHalt(topology.Location{Site: halt.GetSite(), Rack: halt.GetRack()}, Halt(halt.GetHalt()))
 	}
-	if before := previous.FindRollout(rollout.Position); before != nil && !change.GetReplacesEntries() {
+	if before := previous.FindRollout(rollout.Position); before != nil {
 		maps.Copy(rollout.Entries, before.Entries)
 	}
 	for _, entry := range change.GetEntries() {

@@ -36,14 +36,15 @@ func (r *Rollout) listFailures(fleet record.State) (failures []Failure) {
 	return failures
 }
 
-// updateLacksHistory sets or clears Rollout.LacksHistory. A server that has stored the success of the rollout supplies its whole history.
+// updateLacksHistory sets or clears Rollout.LacksHistory. A server that has stored the success of the rollout supplies its history,
+// unless that contradicts a known failure, as the discarded side of a recovery can.
 func (p *pass) updateLacksHistory(rollout *Rollout, isIncomplete bool) {
 	if isIncomplete && p.mayHaveFailed(rollout) {
 		rollout.LacksHistory = true
 	}
 	switch {
 	case !rollout.LacksHistory:
-	case slices.ContainsFunc(p.servers, func(server *Server) bool { return server.Report.SucceededPosition == rollout.Position }):
+	case rollout.FailureCount == 0 && slices.ContainsFunc(p.servers, func(server *Server) bool { return server.Report.SucceededPosition == rollout.Position }):
 		p.markSucceeded(rollout)
 	case p.hasNewClearHalt && p.isClearable(rollout.ReleaseName):
 		rollout.LacksHistory, rollout.Halt = false, HaltNone
