@@ -55,8 +55,6 @@ type NodeStatus struct {
 	HasReport         bool
 	IsReachable       bool
 	UnreachableReason string
-	// HasClosedSession is set if the node has exited or died, rather than timed out.
-	HasClosedSession bool
 	// HasNeverReported is set if it has not reported since the tracker started, so that SilentTime is a lower bound.
 	HasNeverReported bool
 	// HasDeparted is set from a clean shutdown until the node returns. IsEphemeral is set for a node
@@ -139,7 +137,7 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 			Member: node.GetMember().ToTopologyMember(), Report: decodeReport(node, &state), HasReport: node.GetDetails() != nil,
 			IsReachable: node.GetUnreachableReason() == "", UnreachableReason: node.GetUnreachableReason(),
 			SilentTime: time.Duration(node.GetSilentMilliseconds()) * time.Millisecond, IsConfirmed: node.GetIsConfirmed(),
-			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(), HasClosedSession: node.GetHasClosedSession(),
+			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(),
 			HasNeverReported: node.GetHasNeverReported(),
 			HasDeparted:      node.GetMember().GetHasDeparted() && node.GetUnreachableReason() != "", IsEphemeral: node.GetMember().IsEphemeral(),
 		}

@@ -235,8 +235,6 @@ type NodeStatus struct {
 	IsDuplicate bool `protobuf:"varint,9,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	// For each of details.channels, the time between the first and the last of the consecutive healthy reports.
 	HealthyMilliseconds []int64 `protobuf:"varint,50,rep,packed,name=healthy_milliseconds,json=healthyMilliseconds,proto3" json:"healthy_milliseconds,omitempty"`
-	// The last session ended before any timeout, as it does when a process exits or dies.
-	HasClosedSession bool `protobuf:"varint,12,opt,name=has_closed_session,json=hasClosedSession,proto3" json:"has_closed_session,omitempty"`
 	// It has not reported since the tracker started, so silent_milliseconds is a lower bound.
 	HasNeverReported bool `protobuf:"varint,35,opt,name=has_never_reported,json=hasNeverReported,proto3" json:"has_never_reported,omitempty"`
 	// Hello.instance_id of the process that made the report. Only a relayed status has it.
@@ -343,13 +341,6 @@ func (x *NodeStatus) GetHealthyMilliseconds() []int64 {
 		return x.HealthyMilliseconds
 	}
 	return nil
-}
-
-func (x *NodeStatus) GetHasClosedSession() bool {
-	if x != nil {
-		return x.HasClosedSession
-	}
-	return false
 }
 
 func (x *NodeStatus) GetHasNeverReported() bool {
@@ -461,7 +452,7 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\x13lapsed_publications\x18\x17 \x03(\v2\x1d.rackswarm.record.v1.PositionR\x12lapsedPublications\x12F\n" +
 	"\n" +
 	"controller\x182 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\n" +
-	"controllerJ\x04\b\f\x10\rJ\x04\b\x15\x10\x16J\x04\b\x1a\x10\x1b\"\xee\x04\n" +
+	"controllerJ\x04\b\f\x10\rJ\x04\b\x15\x10\x16J\x04\b\x1a\x10\x1b\"\xc6\x04\n" +
 	"\n" +
 	"NodeStatus\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x127\n" +
@@ -474,10 +465,9 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\x13conflicting_address\x18\b \x01(\tR\x12conflictingAddress\x12!\n" +
 	"\fis_duplicate\x18\t \x01(\bR\visDuplicate\x121\n" +
 	"\x14healthy_milliseconds\x182 \x03(\x03R\x13healthyMilliseconds\x12,\n" +
-	"\x12has_closed_session\x18\f \x01(\bR\x10hasClosedSession\x12,\n" +
 	"\x12has_never_reported\x18# \x01(\bR\x10hasNeverReported\x12\x1f\n" +
 	"\vinstance_id\x183 \x01(\x06R\n" +
-	"instanceIdJ\x04\b4\x105\"\x97\x01\n" +
+	"instanceIdJ\x04\b\f\x10\rJ\x04\b4\x105\"\x97\x01\n" +
 	"\x06Change\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1a\n" +

@@ -113,7 +113,7 @@ func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bo
 	_, isMember := t.replica.FindMember(name)
 	candidate.node, candidate.hasNewName = t.nodes[name], !isMember
 	t.resolveDigest(candidate)
-	candidate.node.storedPosition, candidate.node.hasClosedSession = candidate.storedPosition, false
+	candidate.node.storedPosition = candidate.storedPosition
 	t.reconcileNode(candidate.node, now)
 	return true, nil
 }

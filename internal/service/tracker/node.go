@@ -20,8 +20,6 @@ type node struct {
 	lastReport *report
 	// storedPosition is that of the newest record on its disk, by the last report of any session.
 	storedPosition record.Position
-	// hasClosedSession is set if its last session has ended before any timeout.
-	hasClosedSession bool
 	// otherVersionHelloAt is the time of the last hello under the name that was refused for its protocol version.
 	otherVersionHelloAt time.Time
 }

@@ -204,7 +204,6 @@ func (t *Tracker) closeSession(closed *session) {
 	isClosed := func(other *session) bool { return other == closed }
 	if t.unadmitted = slices.DeleteFunc(t.unadmitted, isClosed); closed.node != nil {
 		closed.node.sessions = slices.DeleteFunc(closed.node.sessions, isClosed)
-		closed.node.hasClosedSession = len(closed.node.sessions) == 0 && closed.isLive(time.Now())
 		t.reconcileNode(closed.node, time.Now())
 	}
 	t.reconcileRequests.Notify()

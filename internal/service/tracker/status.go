@@ -99,7 +99,7 @@ func (t *Tracker) describeName(member *trackerpb.Member, probeNumber uint64, now
 	known := t.getOrCreateNode(member.GetName())
 	owner := describeProcess(member, known.lastReport)
 	if !known.isReachable(now) {
-		owner.UnreachableReason, owner.HasClosedSession = explainUnreachable(member, known, now), known.hasClosedSession && len(known.sessions) == 0
+		owner.UnreachableReason = explainUnreachable(member, known, now)
 	}
 	processes := []*trackerpb.NodeStatus{owner}
 	for _, other := range known.sessions {
