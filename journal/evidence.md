@@ -14,7 +14,7 @@ The old design is in commit `c0ddc4a6`, and [rollout-controller.md](rollout-cont
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| What is a crash? | A new boot ID, unless a pass has logged the agent's shutdown | A marker on the server's disk, which a restore erases or forges |
+| What is a crash? | A new boot ID, unless the trackers have heard the agent's shutdown | A marker on the server's disk, which a restore erases or forges |
 | Who times the bake? | The trackers, from reports. The agent's `healthy_period_id` changes with every interruption. | A duration from the agent: a paused process would count time without checks. The trackers alone: they miss an unhealthy period behind a partition. |
 | From when does `--progress-timeout` count? | The grant, or the last healthy report | Only the grant: in a long bake, any later reconnection would fail the plan. |
 | Its default | 30 minutes, above two default hook timeouts | None: a preempted ephemeral canary would block `deploy` for good, even with `--max-failures`. |
@@ -39,7 +39,7 @@ The old design is in commit `c0ddc4a6`, and [rollout-controller.md](rollout-cont
 
 CHANGELOG.md lists what users lose. In addition:
 
-- A reboot whose shutdown no leader has seen counts as a crash.
+- A reboot whose shutdown no running tracker has heard counts as a crash.
 - A release that makes ephemeral servers exit cleanly looks like a scale-in. It passes no step, but `publish` does not halt.
 - `publish` still has no bake, which would slow every rollout.
 

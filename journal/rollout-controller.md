@@ -1,5 +1,7 @@
 # One rollout controller
 
+[evidence.md](evidence.md) has since replaced its rules for crashes, silences and lost disks.
+
 ## Problem
 
 About 58% of the 340 bugs in `journal/bugs` concerned the control plane, by a model's classification of their titles. Rollout state had no owner: rack peers and trackers merged attempt logs outside consensus,

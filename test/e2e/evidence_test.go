@@ -45,9 +45,6 @@ func TestRestartOfTheCanaryFailsNoPlan(t *testing.T) {
 			fleet := startRack(t, 1, map[bool][]string{false: args, true: append(args, rebootFlag)}[isReboot]...)
 			deploy, canary := startBakingPlan(t, fleet, "--bake", "4s", "--on-failure", "rollback"), fleet.Agents[0]
 			map[bool]func(){false: func() { canary.Kill() }, true: func() { canary.Stop() }}[isReboot]()
-			fleet.waitForServer(canary, "unreachable", "")
-			fleet.MustRun("resume") // The controller has logged the shutdown once it has applied this.
-			requirePlanStep(t, fleet, 0)
 			require.NoError(t, os.WriteFile(downPath, nil, 0o600))
 			canary.Start()
 			WaitUntil(t, "the checks have exceeded the threshold", func() bool { return len(checks.readLines()) > 10 })

@@ -114,6 +114,9 @@ func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bo
 	candidate.node, candidate.hasNewName = t.nodes[name], !isMember
 	t.resolveDigest(candidate)
 	candidate.node.storedPosition = candidate.storedPosition
+	if candidate.report.getBootID() == candidate.node.shutdownBootID {
+		candidate.node.shutdownBootID = 0 // The agent runs in that boot again.
+	}
 	t.reconcileNode(candidate.node, now)
 	return true, nil
 }

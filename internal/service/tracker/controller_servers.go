@@ -56,6 +56,14 @@ func omitHealthyTime(activations []activationReport, gap time.Duration) []activa
 	return activations
 }
 
+// getBootID returns rollout.Report.BootID, which is equal in all channels, or 0.
+func (r *report) getBootID() uint64 {
+	if len(r.activations) == 0 {
+		return 0
+	}
+	return r.activations[0].BootID
+}
+
 // measureHealthyTime ends at the last report, since silence is no evidence of health.
 func (r *report) measureHealthyTime(activation activationReport) time.Duration {
 	if activation.healthySince.IsZero() {
@@ -82,6 +90,9 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 		server := rollout.Server{
 			Member: listed.member.ToTopologyMember(), Presence: listed.classifyPresence(min(t.measureSilence(status, now), listeningTime)),
 			HasReport: status.details != nil, RecordPosition: record.DecodePosition(status.details.GetRecordPosition()),
+		}
+		if known := t.nodes[server.Name]; known != nil {
+			server.ShutdownBootID = known.shutdownBootID
 		}
 		for _, activation := range t.listActivations(listed.member, status) {
 			server.Report, server.HealthyTime = activation.Report, status.measureHealthyTime(activation)

@@ -112,3 +112,22 @@ func TestServerBecomesReachableTogetherWithItsReport(t *testing.T) {
 		require.Same(t, servers[1].session.report, known.lastReport)
 	})
 }
+
+func TestShutdownCoversOnlyABootInWhichNoProcessFollows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		startProcess := func(bootID uint64) *fakeNode {
+			process := newFakeNode("server", "192.0.2.3:1")
+			process.details = &trackerpb.Details{Channels: []*trackerpb.ChannelDetails{{Name: record.DefaultChannel, BootId: bootID}}}
+			f.connect(process)
+			f.advance(minCatchUpTime)
+			return process
+		}
+		f.depart(startProcess(1))
+		rebooted := startProcess(2)
+		require.Equal(t, uint64(1), f.getOnlyControlledServer(f.startedAt).ShutdownBootID)
+		f.depart(rebooted)
+		startProcess(2)
+		require.Zero(t, f.getOnlyControlledServer(f.startedAt).ShutdownBootID)
+	})
+}

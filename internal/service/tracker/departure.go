@@ -20,7 +20,8 @@ func (t *Tracker) recordDeparture(current *session) {
 	if current.hasDeparted = true; !current.isOwner() || !isMember || listed != current.member {
 		return
 	}
-	t.controller.passRequests.Notify() // The log must have the shutdown before the host has booted again.
+	current.node.shutdownBootID = current.report.getBootID()
+	t.controller.passRequests.Notify()
 	t.logger.Info("node shut down", "node_name", name, "location", current.member.String())
 	if t.replica.FindEntry(name).IsEphemeral() {
 		t.finishTableChange(name, t.replica.RemoveWithCause(name, membership.RemovalDeparted))

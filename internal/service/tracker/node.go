@@ -13,9 +13,11 @@ const maxSessionsPerName = 64
 
 // node is what a tracker knows about one name.
 type node struct {
-	createdAt time.Time
-	sessions  []*session // oldest first; more than one after a restart, or for a duplicate name
-	owner     *session   // the session that the name stands for; nil if none is open
+	// shutdownBootID is rollout.Server.ShutdownBootID.
+	shutdownBootID uint64
+	createdAt      time.Time
+	sessions       []*session // oldest first; more than one after a restart, or for a duplicate name
+	owner          *session   // the session that the name stands for; nil if none is open
 	// lastReport is the report of the owner, or of the previous owner. It is never nil.
 	lastReport *report
 	// storedPosition is that of the newest record on its disk, by the last report of any session.

@@ -56,10 +56,10 @@ func (o *observation) hasClearedFailure() bool {
 	return o.server.Report.FailedPosition == o.rollout.Position && o.hasFailedHook()
 }
 
-// hasCrashed reports whether the host has booted since the last pass that reached it, and the log has no shutdown.
+// hasCrashed reports whether the host has booted since the last pass that reached it, and the trackers have no shutdown.
 func (o *observation) hasCrashed() bool {
 	bootID, isObserved := o.server.Report.BootID, o.isOpen || o.entry.Phase == PhaseGranted && !o.isTrusted(o.rollout)
-	hasBooted := o.entry.BootID != 0 && bootID != 0 && bootID != o.entry.BootID
+	hasBooted := bootID != 0 && !slices.Contains([]uint64{0, bootID, o.server.ShutdownBootID}, o.entry.BootID)
 	return isObserved && hasBooted && o.server.isReporting()
 }
 

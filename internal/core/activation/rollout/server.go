@@ -97,6 +97,8 @@ type Server struct {
 	// Report is the last one. Without HasReport it is zero.
 	Report    Report
 	HasReport bool
+	// ShutdownBootID is that of the boot whose last process has announced its exit, or 0. It covers a reboot between two passes.
+	ShutdownBootID uint64
 	// RecordPosition is that of the record from which the server has derived Report.
 	RecordPosition record.Position
 	// HealthyTime is how long the reports of the present Report.HealthyPeriodID have been healthy. It omits silences.
