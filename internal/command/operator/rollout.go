@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 )
@@ -142,6 +143,9 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 			progress.omitted = append(progress.omitted, server.Source)
 			continue
 		}
+		if r.failedName != "" && phase == phasePending && progress.isCanaryOnRelease(server.Source) {
+			phase = phaseDone
+		}
 		if r.excusesUnmatched && phase == phasePending && server.Source.ResolveVariant(release).IsUnresolved() {
 			phase, progress.hasUnmatchedServer = fleetstatus.PhaseUnavailable, true
 		}
@@ -159,6 +163,12 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 		progress.serverCount, progress.excusableCount, progress.omitted = progress.serverCount+count, progress.excusableCount+count, nil
 	}
 	return progress, nil
+}
+
+// isCanaryOnRelease reports whether server still serves release, and is to activate the staged one instead of its new position.
+func (p *rolloutProgress) isCanaryOnRelease(server *fleetstatus.NodeStatus) bool {
+	report := cmp.Or(server.Report.FindChannel(p.channel), &fleetstatus.ChannelReport{}).ToControllerReport()
+	return server.IsConfirmed && controller.IsCanaryOnRelease(p.snapshot.State.GetChannel(p.channel), server.Member, report, p.release)
 }
 
 // applyLastHook gives a former canary, whose release is no longer staged, the phase of its last hook.

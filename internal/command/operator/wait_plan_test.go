@@ -13,7 +13,6 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func newPlannedChannel(fallback *record.Release) record.Channel {
@@ -112,5 +111,5 @@ func TestRollbackOfAPlanEndsBesideACanaryThatAwaitsALaterRelease(t *testing.T) {
 		return result.IsRolledBack
 	}
 	require.True(t, isRolledBack(later))
-	knownissue.ExpectFailure(t, "the wait for a plan's rollback includes a canary that runs the fallback, and cannot download its later release", !isRolledBack(earlier))
+	require.True(t, isRolledBack(earlier))
 }

@@ -128,6 +128,11 @@ func findPlan(channel record.Channel, position record.Position) *record.Plan {
 	return nil
 }
 
+// IsCanaryOnRelease reports whether the server is healthy on release, at any position, and channel selects another release for it.
+func IsCanaryOnRelease(channel record.Channel, member topology.Member, report Report, release *record.Release) bool {
+	return report.RunningName == release.Name && report.IsHealthy() && !hasPosition(channel.SelectRelease(member), release.Position)
+}
+
 func hasPosition(release *record.Release, position record.Position) bool {
 	return release != nil && release.Position == position
 }

@@ -128,6 +128,8 @@ func (s *scope) judgeServer(server *Server, entry Entry) verdict {
 		return verdictNeutral
 	case s.plan == nil && entry.HasLoaded() && server.hasPassed(position):
 		return verdictBaked
+	case s.release.IsRollback && server.isReporting() && IsCanaryOnRelease(s.channel, server.Member, *report, s.release):
+		return verdictBaked
 	case !server.isReporting() && s.isAwaited(entry):
 		return verdictPending
 	case isExcused, server.isAbsent(), !server.isReporting() && s.plan == nil:
