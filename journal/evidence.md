@@ -45,7 +45,7 @@ CHANGELOG.md lists what users lose. In addition:
 
 ## Replaced tests
 
-These demanded behavior that was removed. Nobody but their author has checked the replacements yet.
+These demanded behavior that was removed. Another model has checked the replacements. It found the real-process ones as strict, and eight rules without a test, which `rules_test.go` in package `rollout` now has.
 
 | Removed or changed | Demanded | Now |
 |---|---|---|
@@ -56,4 +56,5 @@ These demanded behavior that was removed. Nobody but their author has checked th
 | `TestHaltOfAFirstReleaseOutlastsTheDisksOfTheTrackerAndTheFailedServer` | Servers restore the failures | The rollout is halted until `clear-halt`. |
 | `TestHaltAndHungHookAffectOnlyTheirChannel` | Each channel has its own slots | The rack has a second slot. |
 | `TestRollbackRunsTheHookAfterTheWholeFleetIsRestored`, `TestRevertedServerWithoutItsStateDoesNotRetry` | A restore repeats the hook | The first is removed. The second requires that no hook runs. |
+| `TestReleaseThatDegradesDuringTheBakeStopsAtItsStepAndRollsBack` | The error has the output of the failed check, which viewers could read too | It names the failed health check. |
 | Unit tests of faults, unproven disks, chains of fallbacks, retries after a repair and survival | Those mechanisms | `TestGrantNamesItsFallback`, `TestEarlierDiskLoadsNothingBelowTheLoggedRelease`, `TestServiceHasTheHookTimeoutToLoad` |

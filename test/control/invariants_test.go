@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,14 +22,14 @@ type history struct {
 	// switched has the servers that have switched to each release.
 	switched map[string]map[*server]bool
 	states   map[uint64]rollout.State // by version
-	// haltPositions has, by the position of a release, that of the record under which a pass has last halted it.
-	haltPositions map[record.Position]record.Position
+	// haltCommands has, by the position of a release, the commands under which a pass has last halted it.
+	haltCommands map[record.Position]string
 }
 
 func newHistory() history {
 	return history{
 		loadCounts: map[string]map[*server]int{}, bakeTimes: map[string]map[*server]time.Duration{}, switched: map[string]map[*server]bool{},
-		states: map[uint64]rollout.State{}, haltPositions: map[record.Position]record.Position{},
+		states: map[uint64]rollout.State{}, haltCommands: map[record.Position]string{},
 	}
 }
 
@@ -78,11 +79,13 @@ func (w *world) checkDecision(previous, next rollout.State, input rollout.Input)
 
 // checkHalt requires that a halt ends only after a command, and that it admits only servers which have already attempted the release.
 func (w *world) checkHalt(before, after *rollout.Rollout, input rollout.Input) {
+	channel := input.Fleet.GetChannel(channelName)
+	commands := fmt.Sprint(channel.HaltClearedPosition, channel.HookRetryPosition, input.Fleet.CordonedNames, channel.Active.Position)
 	if !before.IsHalted() && after.IsHalted() {
-		w.haltPositions[after.Position] = input.Fleet.Position
+		w.haltCommands[after.Position] = commands
 	}
 	if before.IsHalted() && !after.IsHalted() && !before.LacksHistory {
-		require.NotEqual(w.t, w.haltPositions[after.Position], input.Fleet.Position, "at %s, the halt of %s ends without a command", w.now, after.ReleaseName)
+		require.NotEqual(w.t, w.haltCommands[after.Position], commands, "at %s, the halt of %s ends without a command", w.now, after.ReleaseName)
 	}
 	for _, listed := range input.Servers[channelName] {
 		entry, report := after.Entries[listed.Name], listed.Report
@@ -94,7 +97,7 @@ func (w *world) checkHalt(before, after *rollout.Rollout, input rollout.Input) {
 	}
 }
 
-// checkSteps requires that a server of each step that has passed has really been healthy for one uninterrupted bake.
+// checkSteps requires that each step that has passed has a server with a real, uninterrupted bake, and none that it should have awaited without one.
 func (w *world) checkSteps(before, after *rollout.Rollout, plan *record.Plan) {
 	if plan == nil || plan.ReleasePosition != after.Position || before.Result != rollout.ResultNone {
 		return
@@ -107,6 +110,11 @@ func (w *world) checkSteps(before, after *rollout.Rollout, plan *record.Plan) {
 		require.True(w.t, slices.ContainsFunc(w.servers, func(each *server) bool {
 			return plan.IsInStep(each.config.Self, stepIndex) && w.bakeTimes[after.ReleaseName][each] >= plan.BakeDuration-oneWayDelay
 		}), "at %s, step %d of %s passes without a bake", w.now, stepIndex, after.ReleaseName)
+		for _, each := range w.servers {
+			if entry := after.Entries[each.config.Self.Name]; entry.Phase == rollout.PhaseLoaded && !entry.IsLate && entry.StepIndex <= stepIndex {
+				require.GreaterOrEqual(w.t, w.bakeTimes[after.ReleaseName][each], plan.BakeDuration-oneWayDelay, "at %s, step %d passes without %s", w.now, stepIndex, each.config.Self.Name)
+			}
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,4 +95,27 @@ func TestCrashOfACanaryWithoutHooksIsNoFailure(t *testing.T) {
 	w.findServer(canaryName).rebootHost()
 	w.runFor(quiescenceTime)
 	require.Empty(t, w.listFailedNames())
+}
+
+func TestDrainedServersThatAreCutOffDuringARollbackKeepTheirSlots(t *testing.T) {
+	w := newWorld(t, 1, nil, 8)
+	listDrained := func() []*server {
+		return slices.DeleteFunc(slices.Clone(w.servers), func(each *server) bool { return !each.isDrained })
+	}
+	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+	w.waitUntil("v2 on two servers", func() bool { return len(w.listSwitchedNames()) >= 2 })
+	w.defects["v2"] = defect{kind: defectHangsHook}
+	w.runFor(10 * time.Second)
+	drained := listDrained()
+	require.Len(t, drained, 2)
+	for _, each := range drained {
+		each.verifiedAt[computeDigest("v1")] = w.now + time.Minute // a slow reread
+	}
+	w.requireCommit(record.ActionRollback, w.rollBackTo("v1"))
+	w.runFor(2 * time.Second)
+	for _, each := range drained {
+		each.side = 1 // checkRackLimit still counts it.
+		w.schedule(2*time.Minute, func() { each.side = 0 })
+	}
+	w.requireSuccess("v1")
 }
