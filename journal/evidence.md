@@ -26,6 +26,22 @@ The old design is in commit `c0ddc4a6`, and [rollout-controller.md](rollout-cont
 | Two channels on one server | One slot, and a lock on the server for hooks with a drain | One grant at a time: reverts and undrains have no grant, so they would still overlap. |
 | A failed server | It takes a slot only while it has another release to activate | Always: one tolerated failure would block a rack of 4. |
 
+## Results
+
+Measured on one 32-core machine under a load of 80 to 160. The first column is from the recorded histories of `c0ddc4a6`; the second is one run each of the same scripts, with 8 servers.
+
+| Case | Before | After |
+|---|---|---|
+| Servers out of service in a rollback, with a limit of 2 | 4 | 2 |
+| The same for two channels at once | 4 | 2 |
+| A good plan with a clean reboot, a killed agent, a late cordon, a scale-in, a shared service, or a site link that is down for 70 s | Fails in each case | Succeeds in each |
+| Servers that switch after `clear-halt` and `uncordon` of a dead canary | 7 of 7 | 0 |
+| One pass over 10,000 requests (`BenchmarkNewEntry`, alternating, three runs each) | 61 to 65 ms | 40 to 49 ms |
+| Lines of the two state machines | 4,786 | 3,600 |
+| `&&` and `\|\|` per 1,000 lines: controller, agent | 225, 175 | 120, 150 |
+
+The aim was 2,000 lines. What remains beside the rules is encoding and migration, the choice among canaries, missed rollbacks and variants, and drains that pass between channels.
+
 ## Wrong guesses
 
 - **Dropping the entries at the success.** It made the state small, but a restored, cordoned server then ran the hook of its old release (`TestRestoreRunsNoHookOfAReplacedRelease`). They now stay unchanged, so the success is a small log entry anyway.
@@ -56,5 +72,5 @@ These demanded behavior that was removed. Another model has checked the replacem
 | `TestHaltOfAFirstReleaseOutlastsTheDisksOfTheTrackerAndTheFailedServer` | Servers restore the failures | The rollout is halted until `clear-halt`. |
 | `TestHaltAndHungHookAffectOnlyTheirChannel` | Each channel has its own slots | The rack has a second slot. |
 | `TestRollbackRunsTheHookAfterTheWholeFleetIsRestored`, `TestRevertedServerWithoutItsStateDoesNotRetry` | A restore repeats the hook | The first is removed. The second requires that no hook runs. |
-| `TestReleaseThatDegradesDuringTheBakeStopsAtItsStepAndRollsBack` | The error has the output of the failed check, which viewers could read too | It names the failed health check. |
+| `TestReleaseThatDegradesDuringTheBakeStopsAtItsStepAndRollsBack` | The error has the output of the failed check, which viewers could read too | It names the failed health check, and the agent's log has the output. |
 | Unit tests of faults, unproven disks, chains of fallbacks, retries after a repair and survival | Those mechanisms | `TestGrantNamesItsFallback`, `TestEarlierDiskLoadsNothingBelowTheLoggedRelease`, `TestServiceHasTheHookTimeoutToLoad` |
