@@ -76,9 +76,9 @@ func (w *world) publishRelease(name string) func(*edit) {
 	return func(next *edit) { w.replaceActive(next, w.newRelease(next, name)) }
 }
 
-func (w *world) rollBackTo(name string) func(*edit) {
+func (w *world) rollBackToFirst() func(*edit) {
 	return func(next *edit) {
-		release := w.newRelease(next, name)
+		release := w.newRelease(next, "v1")
 		release.IsRollback = true
 		w.replaceActive(next, release)
 	}

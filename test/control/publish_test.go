@@ -27,7 +27,7 @@ func TestFailingReleaseReachesAtMostTwoServersOfARack(t *testing.T) {
 	w.restartTrackers(true)
 	w.runFor(quiescenceTime)
 	require.Len(t, w.listSwitchedNames(), 2, "the failures are lost, so the rollout starts halted")
-	w.requireCommit(record.ActionRollback, w.rollBackTo("v1"))
+	w.requireCommit(record.ActionRollback, w.rollBackToFirst())
 	w.requireSuccess("v1")
 }
 
@@ -49,7 +49,7 @@ func TestRollbackAtAnyMomentKeepsTheRackLimit(t *testing.T) {
 		for _, each := range w.servers {
 			delete(each.verifiedAt, computeDigest("v1")) // A rollback reads the release again.
 		}
-		w.requireCommit(record.ActionRollback, w.rollBackTo("v1"))
+		w.requireCommit(record.ActionRollback, w.rollBackToFirst())
 		w.requireSuccess("v1")
 	})
 }
@@ -111,7 +111,7 @@ func TestDrainedServersThatAreCutOffDuringARollbackKeepTheirSlots(t *testing.T) 
 	for _, each := range drained {
 		each.verifiedAt[computeDigest("v1")] = w.now + time.Minute // a slow reread
 	}
-	w.requireCommit(record.ActionRollback, w.rollBackTo("v1"))
+	w.requireCommit(record.ActionRollback, w.rollBackToFirst())
 	w.runFor(2 * time.Second)
 	for _, each := range drained {
 		each.side = 1 // checkRackLimit still counts it.

@@ -99,7 +99,7 @@ func (w *world) startRandomRollout(name string) {
 		w.runFor(w.drawDuration(30 * time.Second))
 		w.commitRecord(record.ActionActivate, w.promoteStaged)
 	case 2:
-		w.commitRecord(record.ActionRollback, w.rollBackTo("v1"))
+		w.commitRecord(record.ActionRollback, w.rollBackToFirst())
 	default:
 		w.commitRecord(record.ActionDeploy, w.deployRelease(name, newPlan(w.random.IntN(2) == 0)))
 	}
