@@ -26,35 +26,36 @@ After each round the fleet had to converge without a command, and every retained
 The checker came from an earlier audit. Any fault of a server used to excuse a failure, a missing bake, and a switch behind a partition; stricter rules replaced those excuses.
 One rule became weaker with its promise: a replaced release may be activated unless a rollback, a failure or a plan has withdrawn it. Under 71 mutations of recorded histories, 130 of the 136 rules failed, including every new one.
 
-| Measured, on commits from `6becd53c` to `53e1e1e2` | Count |
+| Measured, on commits from `6becd53c` to `4db97274` | Count |
 |---|---|
-| Histories; with the durable log; rounds | 20; 13; 58 |
-| Commands; `publish`; `deploy`; `rollback`; `pull` | 3,989; 548; 287; 194; 1,298 |
-| Changes of `current`; hooks | 4,661; 5,058 |
-| SIGKILL; SIGTERM; SIGSTOP; partitions | 139; 124; 66; 93 |
-| Of those stops: reboots; emptied disks; restored disks | 78; 29; 8 |
-| Evaluations of 131 rules | 206,351 |
+| Histories; with the durable log; rounds | 22; 15; 62 |
+| Commands; `publish`; `deploy`; `rollback`; `pull` | 4,399; 562; 317; 205; 1,420 |
+| Changes of `current`; hooks | 4,957; 5,534 |
+| SIGKILL; SIGTERM; SIGSTOP; partitions | 154; 143; 69; 97 |
+| Of those stops: reboots; emptied disks; restored disks | 92; 29; 9 |
+| Evaluations of 131 rules | 222,546 |
 
 No history had a wrong byte, a lost confirmed command, a second history, an activation of a withdrawn release, a skipped bake, a lost retained release or leaked hook output.
-Three alarms were wrong expectations: a follower's certificate that `rotate-key` had revoked, and two ephemeral servers whose exit no tracker could have heard.
-Twice, a server ran the activation hook of its healthy release again. That would follow from a drain which was cancelled before its first log line, but no log confirms it.
+Four alarms were wrong expectations: a follower's certificate that `rotate-key` had revoked, the single copy of a variant that no server selects, and two ephemeral servers whose exit no tracker could have heard.
+Twice, a server loaded its release a second time, which the guarantees permit. Once, `activate --skip-steps` had given the release a new position before its first health check. The other probably ended a drain that was cancelled before its first log line.
 
 Scripts with one scenario each covered the rest: 33 runs of the fault table's rows, single faults in each phase of an activation, streams of releases, last copies on full servers, four pulls under one fault, and the upgrade.
 The reproductions of the wrong answers of `c0ddc4a6` all passed. Three table runs failed because the script cut the power during a hook, which is a failure by design; they passed once it waited for the hook.
 
 ## Findings
 
-The random histories found only 2 and 8. Findings 3 and 6 came from reading the code, and were then reproduced.
+The random histories found only 2, 8 and 9. Findings 3 and 6 came from reading the code, and were then reproduced.
 
 | # | Trigger and effect | State |
 |---|---|---|
-| 3 | A rollback cancels two drains, and those servers are then cut off. They lost their slots, so 4 of 8 were out of service for 12 s. | A fix passed the script before it reached main |
-| 1 | An agent is paused for longer than `--hook-timeout` during a hook that exits with 0. A good plan rolled back, in 3 of 3 attempts. | A fix passed 5 of 5 attempts before it reached main |
+| 3 | A rollback cancels two drains, and those servers are then cut off. They lost their slots, so 4 of 8 were out of service for 12 s. | Fixed in `5021b025`; the script passes |
+| 1 | An agent is paused for longer than `--hook-timeout` during a hook that exits with 0. A good plan rolled back, in 3 of 3 attempts. | Fixed in `5021b025`; the script passes |
 | 6 | Most servers are down during `publish`, and the origin is lost. The only holder restarts, and then the sole tracker's host reboots. No switch was confirmed in 70 s; if both restart together, the rollout finishes in 8 s. | Open; the manual's remedy, a restart of the holder's agent, works |
 | 5 | One of three trackers is down, and a second reboots cleanly. Commands wait for the first or a recovery, although the third has kept running. The reboot could be an old snapshot. | Open; the manual states it |
 | 7 | A sole tracker can dial no server. The group then has two voters: without the origin, `rollback` fails, and without the tracker no server switches. | Open; the manual states it |
 | 4 | A `deploy` arrives every 3 s, and a download takes 8 s. No server activated for 60 s; with `publish`, each did at least every 18 s. | Open; the manual states it |
-| 2 | On a flat network with some slow ports, the survey moved servers to another site, and `status` asked to correct their labels. | Fixed in `340b76e3`; absent from the 8 histories since |
+| 2 | On a flat network with some slow ports, the survey moved servers to another site, and `status` asked to correct their labels. | Open: after `340b76e3`, it recurred in 1 of 10 histories |
+| 9 | Two channels roll out at once. Two of a rack's three subscribers of one channel ran its hooks together, although its limit was one; the rack's own limit held. By reading, `takeSlot` skips both limits for a server that has any grant. | Open; seen once |
 | 8 | `rollout_succeeded` preceded by 2.5 s the activation on a reachable server that had no release of the channel yet. `--wait` awaited it. | Intended by the code; reported as missing from the manual |
 
 ## Replaced tests
@@ -70,7 +71,7 @@ The review compared `c0ddc4a6` with `7673c724`. It read the changed tests of `te
 | Live upgrades | As strict for a stopped fleet of each released version. |
 | Recovery | As strict, except that the refusal of `--release` for a plan that has rolled back lost its assertion. |
 | `TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome` | Loosened: the model of `TestRandomHistories` lets an unknown command take effect at any later time. One scripted run showed that the promise holds. |
-| `test/control` | Loosened at first: 200 tests became 22. Twelve mutations of documented rules, applied in two groups, passed it and the unit tests; one let a step ignore baking servers. With the `rules_test.go` that accompanies the fix of finding 3, each of 16 mutations fails a test. |
+| `test/control` | Loosened at first: 200 tests became 22. Twelve mutations of documented rules, applied in two groups, passed it and the unit tests; one let a step ignore baking servers. With `rules_test.go` (`080fe11b`), each of 16 mutations fails a test. |
 
 ## Not covered
 
