@@ -69,7 +69,7 @@ The review compared `c0ddc4a6` with `7673c724`. It read the changed tests of `te
 | Events | Stricter: a restored sole tracker must return every event, where a gap was accepted. |
 | Witnesses and quorums | As strict as the fault table. `TestRecordOnNoServerSurvivesALostDisk` and `TestRollbackToAnIntactCopyThatCannotBeDialledNeedsNoOrigin` gained a voter, which reflects findings 5 and 7. |
 | Live upgrades | As strict for a stopped fleet of each released version. |
-| Recovery | As strict, except that the refusal of `--release` for a plan that has rolled back lost its assertion. |
+| Recovery | As strict. The failure of `--release` for a plan that has rolled back had lost its assertion, which `047fdcb6` restores. |
 | `TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome` | Loosened: the model of `TestRandomHistories` lets an unknown command take effect at any later time. One scripted run showed that the promise holds. |
 | `test/control` | Loosened at first: 200 tests became 22. Twelve mutations of documented rules, applied in two groups, passed it and the unit tests; one let a step ignore baking servers. With `rules_test.go` (`080fe11b`), each of 16 mutations fails a test. |
 
