@@ -58,14 +58,8 @@ func (c *Client) newSender(transfer *Transfer, uploadID uint64) *pieceSender {
 	s := &pieceSender{client: c, transfer: transfer, payloads: make(chan piecelink.Payload, maxQueuedBytes/transfer.pieceSize), window: semaphore.NewWeighted(maxUnconfirmedBytes)}
 	s.meter.maxBytesPerSecond = float64(transfer.MaxBitsPerSecond) / 8
 	options := piecelink.Options{IsRemote: true, MinConnectionCount: computeMinConnectionCount(transfer.Draft), Limiter: newLimiter(transfer.MaxBitsPerSecond)}
-	dial := func(ctx context.Context) (*transport.Conn, error) {
-		conn, err := c.dialer.DialStream(ctx, c.address, pieceProtocolName)
-		if err == nil {
-			s.meter.addConnection(conn)
-		}
-		return conn, err
-	}
-	s.link = piecelink.NewDialed(options, dial, binary.AppendUvarint(nil, uploadID))
+	dialer := c.newLinkDialer(&s.meter, c.control.conn.GetTCPState().MinRoundTrip)
+	s.link = piecelink.NewDialed(options, dialer.dialConnection, binary.AppendUvarint(nil, uploadID))
 	return s
 }
 

@@ -1,0 +1,54 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"rackswarm/internal/service/transport"
+)
+
+// On a long path, random loss limits a CUBIC connection to a few Mbit/s, and the link needs a hundred. BBR fills
+// it with a few, and gains from no more than their send buffers need. journal/one-engine.md has the measurements.
+const (
+	longPathRoundTrip     = 10 * time.Millisecond
+	longPathAlgorithm     = "bbr"
+	maxBBRConnectionCount = 16
+)
+
+var errEnoughConnections = errors.New("the link has as many connections as BBR needs")
+
+// linkDialer opens the connections of one link. It is safe for concurrent use.
+type linkDialer struct {
+	client         *Client
+	meter          *linkMeter
+	usesBBR        bool
+	remainingCount atomic.Int64
+}
+
+// newLinkDialer selects BBR if roundTrip is long and the kernel allows it. Otherwise the link has the host's default.
+func (c *Client) newLinkDialer(meter *linkMeter, roundTrip time.Duration) *linkDialer {
+	d := &linkDialer{client: c, meter: meter, usesBBR: roundTrip >= longPathRoundTrip && c.control.conn.SetCongestionControl(longPathAlgorithm) == nil}
+	if d.remainingCount.Store(math.MaxInt64); d.usesBBR {
+		d.remainingCount.Store(maxBBRConnectionCount)
+	}
+	return d
+}
+
+// dialConnection is a piecelink.DialFunc. A link continues without a further connection that fails.
+func (d *linkDialer) dialConnection(ctx context.Context) (*transport.Conn, error) {
+	if d.remainingCount.Add(-1) < 0 {
+		return nil, errEnoughConnections
+	}
+	conn, err := d.client.dialer.DialStream(ctx, d.client.address, pieceProtocolName)
+	if err != nil {
+		return nil, err
+	}
+	if d.usesBBR {
+		_ = conn.SetCongestionControl(longPathAlgorithm) // It has succeeded on the control connection.
+	}
+	d.meter.addConnection(conn)
+	return conn, nil
+}
