@@ -23,6 +23,8 @@ const (
 	readBufferBytes = 128
 	// maxExtraConnections bounds the connections of an Acceptor that links can do without.
 	maxExtraConnections = transport.MaxConnectionCount / 2
+	// firstConnectionTimeout covers one lost SYN of a link's first connection.
+	firstConnectionTimeout = 1500 * time.Millisecond
 )
 
 // role is the purpose of a connection.
@@ -163,6 +165,7 @@ type Acceptor struct {
 	mutex      sync.Mutex
 	links      map[linkKey]*acceptedLink
 	extraCount int
+	linkAdded  chan struct{} // closed by the next new link; may be nil
 }
 
 // linkKey includes the certificate, so that no other identity joins a link.
@@ -188,6 +191,9 @@ func (a *Acceptor) Accept(conn *transport.Conn, serve func(link *Link, greeting 
 	}
 	c.role = role(join.fields[1])
 	key := linkKey{conn.GetPeer().Serial, join.fields[0]}
+	if c.role == roleExtra {
+		a.waitForLink(key)
+	}
 	link, isNew, err := a.admitConnection(key, c.role, join.fields[2] != 0)
 	if err != nil {
 		return err
@@ -207,6 +213,26 @@ func (a *Acceptor) Accept(conn *transport.Conn, serve func(link *Link, greeting 
 	link.offerConnection(c)
 	<-link.served
 	return nil
+}
+
+// waitForLink lets an extra connection wait for the first of its link, which it overtakes if both were dialed together.
+func (a *Acceptor) waitForLink(key linkKey) {
+	for timeout := time.After(firstConnectionTimeout); ; {
+		a.mutex.Lock()
+		if a.linkAdded == nil {
+			a.linkAdded = make(chan struct{})
+		}
+		exists, linkAdded := a.links[key] != nil, a.linkAdded
+		a.mutex.Unlock()
+		if exists {
+			return
+		}
+		select {
+		case <-linkAdded:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 // offerConnection hands c to Run, unless the link has been refused or has ended.
@@ -235,6 +261,10 @@ func (a *Acceptor) admitConnection(key linkKey, role role, isRemote bool) (link 
 		a.extraCount++
 	case a.links == nil:
 		a.links = map[linkKey]*acceptedLink{}
+	}
+	if isNew && a.linkAdded != nil {
+		close(a.linkAdded)
+		a.linkAdded = nil
 	}
 	link.joinCounts[role]++
 	a.links[key] = link

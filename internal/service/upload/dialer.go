@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"rackswarm/internal/service/transport"
 )
@@ -22,28 +23,29 @@ var errEnoughConnections = errors.New("the link has as many connections as BBR n
 
 // linkDialer opens the connections of one link. It is safe for concurrent use.
 type linkDialer struct {
-	client         *Client
-	meter          *linkMeter
-	usesBBR        bool
-	remainingCount atomic.Int64
+	client  *Client
+	meter   *linkMeter
+	usesBBR bool
+	slots   *semaphore.Weighted
 }
 
 // newLinkDialer selects BBR if roundTrip is long and the kernel allows it. Otherwise the link has the host's default.
 func (c *Client) newLinkDialer(meter *linkMeter, roundTrip time.Duration) *linkDialer {
 	d := &linkDialer{client: c, meter: meter, usesBBR: roundTrip >= longPathRoundTrip && c.control.conn.SetCongestionControl(longPathAlgorithm) == nil}
-	if d.remainingCount.Store(math.MaxInt64); d.usesBBR {
-		d.remainingCount.Store(maxBBRConnectionCount)
+	if d.slots = semaphore.NewWeighted(math.MaxInt64); d.usesBBR {
+		d.slots = semaphore.NewWeighted(maxBBRConnectionCount)
 	}
 	return d
 }
 
 // dialConnection is a piecelink.DialFunc. A link continues without a further connection that fails.
 func (d *linkDialer) dialConnection(ctx context.Context) (*transport.Conn, error) {
-	if d.remainingCount.Add(-1) < 0 {
+	if !d.slots.TryAcquire(1) {
 		return nil, errEnoughConnections
 	}
 	conn, err := d.client.dialer.DialStream(ctx, d.client.address, pieceProtocolName)
 	if err != nil {
+		d.slots.Release(1)
 		return nil, err
 	}
 	if d.usesBBR {
