@@ -51,6 +51,8 @@ The first idea was to let an exporter open piece connections, which needs a new 
 | On a second stream that unreachable nodes keep to a tracker | A node needs about 10 s to learn that it is unreachable, and a stream for every node doubles a tracker's connections. |
 | **On the node's tracker stream** | No detection and no connection. It needs a tracker for each new connection. |
 
+Beside a run without a firewall, one that drops costs about 0.9 s, and one that rejects 1.4 s, in one pair of runs each. Every pair of nodes learns separately that it needs a request.
+
 A refused dial must still fail at once, since a reset is how a standby notices that its scheduler has exited. So behind a rejecting firewall the first dial of each pair fails, and teaches the next.
 
 ## The upload on a piece link
