@@ -12,7 +12,7 @@ The swarm, the upload and `pull` each had their own transfer code, and only the 
 | 16 pulls in two racks, 100 Mbit | 17 | No sharing, and one holder rack sent every copy | 1.21 with 50 MB; 1.13 to 1.20 with 100 MB, and once 1.79 while the windows yielded to the busy host |
 | One pull of 384 MiB at 100 ms | 43 s; an agent 6 s | 16 requests in flight | 6.4 s; an agent 6.9 s |
 | `publish` at 80 ms and 0.1% loss, 200 Mbit | 7.11 | Four connections | 1.26 with CUBIC |
-| The same at 1 Gbit | 18.2 | Eight connections | 1.30 with BBR; 2.2 with CUBIC |
+| The same at 1 Gbit | 18.2 | Eight connections | 1.30 to 1.32 with BBR; 2.2 with CUBIC |
 | The origin's site admits no inbound connection | Never ends | Importers dial their sources | 1.35 beside 1.36 without the firewall, both at a load of 178 |
 
 The scenarios are `clients/*` and `network/dial-out-*`.
@@ -60,9 +60,10 @@ A refused dial must still fail at once, since a reset is how a standby notices t
 - The origin hashes a piece on the goroutine that read it, so a fast link needs four to eight connections from the start. With that minimum at the sender only, the receiver tested counts below it, saw no gain, and stayed at 50 Mbit of 1,000.
 - An increase of the count was reverted unless the rate rose. After a slow start, CUBIC's windows fall for seconds, so the rate fell from 178 to 122 Mbit although the count had grown from 3 to 12, and to 43 after the revert. An upload now reverts only once its windows are under eight segments: with the shared minimum, 1.41 became 1.26 at 200 Mbit.
 - At 1 Gbit the rate stayed at 450 to 700 Mbit on 60 to 170 connections, with a standing queue. The lab forwards lossy links packet by packet in user space and took 1.4 cores, so the lab is the probable limit. A delay line in Python was busy throughout, and gave 4.1. That the path itself would be filled is not confirmed.
-- BBR needs only eight connections there, and sends larger batches of packets. The count then still grew, since BBR's window is twice its share: 1.45, and 2.8 behind the Python delay line. With at most 16 connections: 1.30 and 1.39. It is used from 10 ms only, since it loses more on short queues. Its effect on competing traffic was not measured.
+- BBR needs only eight connections there, and sends larger batches of packets. The count then still grew, since BBR's window is twice its share: 1.45, and 2.8 behind the Python delay line. With at most 16 connections: 1.30 to 1.32, and 1.34 to 1.62. About 2 s of that are round trips and the slow start. It is used from 10 ms only, since it loses more on short queues. Its effect on competing traffic was not measured.
 - One run took 3.3. Extra connections that overtake the first of their link were refused, and not dialed again until the count changed. The acceptor now lets them wait. That this was the cause is inferred from the rate, which was that of two connections.
 - Pieces of 64 KiB on loopback fell from 3.6 GB/s to 0.78. A channel served as the link's lock, and woke a goroutine for every block; a mutex gave 1.5 beside 2.4 for the old code. Batched confirmations added 7%. Without pacing there was no gain.
+  At a load of 18, with all connections joining, `BenchmarkUpload` alternated between the old and the new code: 1.9, 3.0 and 4.1 GB/s against 2.9, 2.5 and 3.0 at 64 KiB, and 6.3, 5.2 and 6.9 against 6.6, 6.0 and 7.7 at 1 MiB.
 
 ## Requested sets
 
