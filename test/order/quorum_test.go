@@ -22,8 +22,12 @@ func TestSoleTrackerAloneConfirmsNoCommand(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
 	f.publish(0, "v2", "--wait").RequireSuccess(t)
-	killNodes(slices.Concat(f.origins, f.agents)...)
-	requireUnconfirmed(t, f.runCommand(0, "limit", "--site-link", "1Gbit"), "agent-0, origin-0 cannot be reached")
+	// The other servers exit first, since the leader would replace the first dead voter by one that still runs.
+	killNodes(f.agents[1:]...)
+	voters, _ := f.waitForVoters(2)
+	f.runCommand(0, "resume").RequireSuccess(t) // No command is confirmed during a joint configuration.
+	killNodes(voters...)
+	requireUnconfirmed(t, f.runCommand(0, "limit", "--site-link", "1Gbit"), "and agent-0, origin-0 cannot be reached")
 
 	startNodes(f.origins[0], f.agents[0])
 	f.waitUntilReachable(f.agents[0])
