@@ -55,7 +55,7 @@ The random histories found only 2, 8 and 9. Findings 3 and 6 came from reading t
 | 7 | A sole tracker can dial no server. The group then has two voters: without the origin, `rollback` fails, and without the tracker no server switches. | Open; the manual states it |
 | 4 | A `deploy` arrives every 3 s, and a download takes 8 s. No server activated for 60 s; with `publish`, each did at least every 18 s. | Open; the manual states it |
 | 2 | On a flat network with some slow ports, the survey moved servers to another site, and `status` asked to correct their labels. | Open: after `340b76e3`, it recurred in 1 of 10 histories |
-| 9 | Two channels roll out at once. Two of a rack's three subscribers of one channel ran its hooks together, although its limit was one; the rack's own limit held. By reading, `takeSlot` skips both limits for a server that has any grant. | Open; seen once |
+| 9 | Two channels roll out at once. Two of a rack's three subscribers of one channel ran its hooks together, although its limit was one; the rack's own limit held. By reading, `takeSlot` skips both limits for a server that has any grant. | Open; seen once, and a unit test confirms the cause |
 | 8 | `rollout_succeeded` preceded by 2.5 s the activation on a reachable server that had no release of the channel yet. `--wait` awaited it. | Intended by the code; reported as missing from the manual |
 
 ## Replaced tests
