@@ -24,3 +24,18 @@ func TestSwitchesContinueAfterTheOriginIsLostAndOnlyTheTrackerHasRebooted(t *tes
 	require.Equal(t, w.confirmed, w.confirmAt(tracker, 12*time.Second), w.describe())
 	knownissue.ExpectFailure(t, "no switch is confirmed until the voting server restarts too", isBlocked)
 }
+
+func TestSoleTrackerThatCanDialNoServerConfirmsACommandWithoutItsOrigin(t *testing.T) {
+	w := newWorld(t, 1, 1, 4)
+	origin, servers := w.nodes[0], w.nodes[1:]
+	for _, server := range servers {
+		server.isBehindFirewall = true
+	}
+	w.formGroup(w.trackers...)
+	w.kill(origin)
+	isConfirmed := w.runCommand()
+
+	w.start(origin)
+	w.requireCommand()
+	knownissue.ExpectFailure(t, "the group has two voters, so no command is confirmed while the origin is down", !isConfirmed)
+}
