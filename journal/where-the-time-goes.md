@@ -60,3 +60,46 @@ Each server had one core, each router four, and the origin eight. Their speeds d
 
 Phases come from the agents' logs, and link figures from the lab's records. A script outside the lab read the `/proc` files above and the received bytes on each machine, every 0.15 to 0.35 s at random.
 It also sent a datagram to each neighbor every 12 s, since that network delays packets on an idle path. A rehearsal on 11 machines found [a bug in the lab](bugs/separate-machines-formed-no-group.md). Both clusters together used 206 core-hours.
+
+## After piece links, measured labels and the durable log
+
+Measured at `3a773cca`, once each, on one idle AMD EPYC machine with 32 cores. The run on separate machines with real pieces, delay and loss is still to come.
+
+`wide` has 480 servers, 20 Mbit uplinks and 100 MB, so one copy through an uplink takes 40.0 s. The last server took 45.7 s, or 1.141 floors; `c0ddc4a6` took 1.12 to 1.17 in three earlier runs. The tables are those of `report`.
+
+| Phase | Half | 90% | Last |
+|---|---|---|---|
+| Upload | | | 0.3 s |
+| Download | 45.1 s | 45.4 s | 45.4 s |
+| Activation | 45.1 s | 45.4 s | 45.4 s |
+
+| Up to the 90%, a server was | Share |
+|---|---|
+| Computing | 2% |
+| Receiving from outside its rack, and from inside | 7%, 2% |
+| On disk (tmpfs) | 0% |
+| Waiting for pieces to reach its rack | 89% |
+
+The last servers were those of rack `s1/r1`, which waited for their uplink like the others. At most 1.03 copies entered a rack.
+
+| Harder case | Times its limit | Target |
+|---|---|---|
+| 1 Gbit, 1 MiB pieces, 40 ms, 0.1% loss | **1.78**; the median server 1.08 | 1.2 |
+| 40 ms, 1% loss | 1.17 | 1.3 |
+| Delay that varies by 20 ms | **1.34** | 1.2 |
+| `publish` at 1 Gbit, 80 ms, 0.1% loss | **1.94**; 1.31 to 1.36 in three runs of a slightly earlier build | 1.3 |
+| `publish` beside one of two origins | 1.10 | 1.2 |
+| 16 pulls in two racks | 1.17 | 1.3 |
+| One rack label; a label for each server; an unlabeled spine | 1.11; 1.11; 1.20 | 1.5 |
+| One wrong rack label | 1.11 | 1.3 |
+| Undeclared site links | **1.38** | 1.3 |
+| Ports slower than the uplink | 1.10 | 1.2 |
+| Half of the racks without the delta base | 1.17 | 1.3 |
+| `faults/site-link-cut` | **1.34**; `c0ddc4a6` 1.22 | No slower |
+| `faults/scheduler-killed` | 1.17; `c0ddc4a6` 1.15 | No slower |
+
+The first row has not improved: `c0ddc4a6` took 1.43 to 2.61, and builds with piece links 1.35 to 2.14. Its median server is near the floor, so the lag is probably that of the remote site. The cause is not traced; the lab's delay line uses two cores at that rate, and may add jitter.
+In `faults/site-link-cut`, 99% of the servers were done after 1.19 floors; the tail is not traced either.
+
+**A sole tracker that returns empty among 1,000 servers** took 1.53, 1.24 and 1.22 floors at `7673c724`, with 1.22, 1.16 and 1.13 copies into a site, against 1.64 and 2.1 in a review of `c0ddc4a6`.
+No change was aimed at it. The likely reason is that the tracker now gets the membership from the log before it sends any.
