@@ -69,15 +69,22 @@ func TestRepeatedPiecesOfAStreamedReleaseAreDownloadedOnce(t *testing.T) {
 
 func TestInterruptedUploadDoesNotDisturbAnEarlierOne(t *testing.T) {
 	t.Parallel()
-	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
-		t.Run(signal.String(), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		signal syscall.Signal
+		racks  []string
+	}{
+		"interrupt":            {syscall.SIGINT, []string{"r1", "r2"}},
+		"interrupt one server": {syscall.SIGINT, []string{"r1"}},
+		"killed":               {syscall.SIGKILL, []string{"r1", "r2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			fleet, openGate := startGatedFleet(t)
+			fleet, openGate := startGatedRacks(t, uploadQuota, test.racks...)
 			source := WriteRelease(t, 1, largeSize)
 			earlier := startGatedPublish(fleet, source, "v1")
 			later := fleet.StartCommand("publish", WriteRelease(t, 2, largeSize), "--name", "v2")
 			WaitUntil(t, "v2 is announced", func() bool { return fleet.GetStatus().TargetRelease == "v2" })
-			later.SendSignal(signal)
+			later.SendSignal(test.signal)
 			later.Wait()
 			openGate()
 			earlier.Wait().RequireSuccess(t)
@@ -85,10 +92,15 @@ func TestInterruptedUploadDoesNotDisturbAnEarlierOne(t *testing.T) {
 			for _, agent := range fleet.Agents {
 				require.Equal(t, 1, strings.Count(agent.ReadStderr(), ` opened" release_id=`+filepath.Base(resolveCurrent(t, agent))))
 			}
-			if signal == syscall.SIGINT { // The lease of a killed publisher lasts, and servers start on it after v1.
-				for _, server := range fleet.GetStatus().Servers {
-					require.Less(t, server.DownloadedBytes, int64(largeSize*101/100), server.Name)
-				}
+			if test.signal == syscall.SIGKILL {
+				return // The lease of a killed publisher lasts, and servers start on it after v1.
+			}
+			for _, agent := range fleet.Agents {
+				require.Equal(t, 1, strings.Count(agent.ReadStderr(), ` opened" release_id=`), "no server opens v2")
+			}
+			// With a peer, the bytes would depend on the machine's load: a late transfer is repeated from the other source.
+			if len(test.racks) == 1 {
+				require.Less(t, fleet.GetStatus().Servers[0].DownloadedBytes, int64(largeSize*101/100))
 			}
 		})
 	}
