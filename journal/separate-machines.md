@@ -107,3 +107,9 @@ A tenth of the racks lagged, so 64 racks with two cores each should show it.
 
 It does, without a margin: at `0b6ea475` the last server took 1.196 floors in both runs, against 1.35 and 1.38. The 99th percentiles were 1.17 and 1.18, so the tail is still longer than that of the simulator with ideal windows.
 The uplinks dropped 57,000 and 61,000 packets. These two clusters used 123 core-hours.
+
+## Real pieces, delay and loss
+
+**Question.** How long does the main job take on 480 separate machines with 1 MiB pieces, sites 40 ms apart and 0.1% loss, and what is the highest rate that they carry?
+One machine cannot answer it: it holds 480 copies only of a release with a hundred such pieces, and its delay line shares the agents' cores.
+A cluster of 43 machines, with two servers in each rack, first finds the rate.
