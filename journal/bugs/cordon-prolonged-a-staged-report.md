@@ -10,8 +10,8 @@
 
 **A second tester** stopped an agent for 5 s, which moved the end to its restart. A server that has staged the release now also stays done while it is unreachable or reopens the release.
 
-**Open.** The restart of an ephemeral server still moves the end, since `updateServers` forgets a server that has left, and its return raises the count. No fix was attempted. `TestRestartOfAnEphemeralServerDoesNotProlongTheReportOfAStagedRelease` is an expected failure.
+**Ephemeral servers** leave the fleet at a restart, so their return raised the count. Once a staging has ended, the report now keeps its servers: one that leaves stays done, and one that joins counts only as a canary or after the promotion. Keeping only those that leave would grow without a bound under an autoscaler.
 
-**Tests.** `TestMaintenanceDoesNotProlongTheReportOfAStagedRelease`, `TestRestartDoesNotProlongTheReportOfAStagedRelease`.
+**Tests.** `TestMaintenanceDoesNotProlongTheReportOfAStagedRelease`, `TestRestartDoesNotProlongTheReportOfAStagedRelease`, `TestRestartOfAnEphemeralServerDoesNotProlongTheReportOfAStagedRelease`.
 
 **Cost.** As for an active release, the report does not show that a server downloads a staged release again. `status` does.

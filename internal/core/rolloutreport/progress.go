@@ -184,8 +184,7 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 	var downloadTimes timeuse.Times
 	state.Servers, state.VerifiedBytes, state.ParticipantCount, r.Report.DoneCount = make(map[string]*serverProgress, len(previous)), 0, 0, 0
 	for _, node := range view.Servers {
-		// A server that is installed after the rollout is no part of it.
-		if node.IsDuplicate || previous[node.Name] == nil && r.Report.State == StateCompleted {
+		if node.IsDuplicate || previous[node.Name] == nil && !r.admitsServer(current, node) {
 			continue
 		}
 		server := cmp.Or(previous[node.Name], &serverProgress{})
@@ -214,6 +213,7 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+server.getHeldBytes(), state.ParticipantCount+1
 		}
 	}
+	r.keepDepartedServers(current, previous, counts)
 	r.Report.ServerCount, r.Report.ActivatedCount = len(state.Servers), counts[fleetstatus.PhaseActive]
 	r.Report.FailedCount = counts[fleetstatus.PhaseFailed] + counts[fleetstatus.PhaseCleared]
 	if current.release.HasVariants() {
@@ -227,6 +227,31 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 	}
 	r.Report.IsEndLate = 2*lateCount > len(state.Servers)
 	return counts
+}
+
+func (r *rollout) hasStagingEnded(current *step) bool {
+	return r.Report.State == StateStaged && current.role == fleetstatus.RoleStaged
+}
+
+// admitsServer reports whether a server that joins now is part of the rollout. After the staging, only a canary is.
+func (r *rollout) admitsServer(current *step, node *fleetstatus.Node) bool {
+	return r.Report.State != StateCompleted && (!r.hasStagingEnded(current) || node.IsSwitched)
+}
+
+// keepDepartedServers counts each server of previous that has left the fleet after the staging, as an ephemeral one does for a restart.
+func (r *rollout) keepDepartedServers(current *step, previous map[string]*serverProgress, counts map[fleetstatus.Phase]int) {
+	if !r.hasStagingEnded(current) {
+		return
+	}
+	state := r.Progress
+	for name, server := range previous {
+		if server.IsDone && state.Servers[name] == nil {
+			state.Servers[name], state.VerifiedBytes = server, state.VerifiedBytes+server.getHeldBytes()
+			state.ParticipantCount++
+			r.Report.DoneCount++
+			counts[fleetstatus.PhaseHeld]++
+		}
+	}
 }
 
 // computeMeanSize returns the mean size of the variants that servers select, or zero.
