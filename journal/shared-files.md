@@ -110,3 +110,10 @@ So each piece is read `--copies` times after the command has started.
 |---|---|
 | Verify only the pieces of the source | Deleting the source would stay safe, but the command could count a rotted copy. That was a finding of the independent check. |
 | Divide the reread among all holders | With 480 servers, each would read 250 MB of 60 GB (calculated). It proves two copies of each piece, but no whole copy, which `--copies` counts, and it gains nothing with one server. |
+
+## The reread before a rollback
+
+`rollback` has up to four holders reread its release before the commit, so a sharing server read all of it, although its switch then read only the change. It now omits the same data in both.
+That gives up nothing further: damage in an omitted piece affects the active release equally, so the rollback cannot make it worse. `--copies` still counts no unread data.
+Asking the sharing servers only after the origins was not built, since every rollback would then wait for a whole read, or for a timeout if the origin's disk is slow.
+In `TestFixOfALargeReleaseCostsNoServerItsSize`, the server read the whole release before, and now reads under an eighth (measured).

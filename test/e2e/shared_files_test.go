@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"rackswarm/test/knownissue"
 )
 
 func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
@@ -29,7 +27,6 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 	fleet.MustRun("publish", writeRelease("1"), "--name", "v1", "--wait")
 	countBytes := func(process *Process) int { return readIOCounter(process, "rchar") + readIOCounter(process, "wchar") }
 	countWrittenBytes := func() int { return readIOCounter(agent.Process, "wchar") + readIOCounter(origin.Process, "wchar") }
-	var lastAgentBytes int
 	// The read counts are in whole releases. A node counts for --copies only after its reread.
 	for _, step := range []struct {
 		command                         []string
@@ -43,7 +40,7 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 		{[]string{"activate", "v3"}, "3", 0, 1},
 		{[]string{"deploy", writeFix("4"), "--name", "v4", "--base", "v3", "--bake", "0s", "--copies", "1"}, "4", 0, 1},
 		{[]string{"rollback", "v3", "--skip-rehash"}, "3", 0, 0},
-		{[]string{"rollback", "v4"}, "4", 1, 2}, // Holders also reread it before the commit.
+		{[]string{"rollback", "v4"}, "4", 0, 2}, // The origin also rereads it before the commit.
 	} {
 		agentBytes, originBytes, originReadBytes := countBytes(agent.Process), countBytes(origin.Process), readIOCounter(origin.Process, "rchar")
 		writtenBytes := countWrittenBytes()
@@ -55,12 +52,7 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 		require.Less(t, countBytes(agent.Process)-agentBytes, step.agentReadCount*modelBytes+modelBytes/8, step.command)
 		require.Less(t, countBytes(origin.Process)-originBytes, step.originReadCount*modelBytes+modelBytes/2, step.command)
 		require.Less(t, countWrittenBytes()-writtenBytes, modelBytes/8, step.command)
-		lastAgentBytes = countBytes(agent.Process) - agentBytes
 	}
-	t.Run("default rollback", func(t *testing.T) {
-		t.Parallel()
-		knownissue.ExpectFailure(t, "a server reads the shared files of a rollback once", lastAgentBytes >= modelBytes/8)
-	})
 }
 
 func TestRottedSharedDataCountsAsACopyOnlyAfterItsRepair(t *testing.T) {

@@ -146,7 +146,7 @@ func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait) error {
 			return err
 		}
 	}
-	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, UsesProbes: true}
+	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PrecedesRollback: true}
 	search := &copySearch{
 		wait: wait, getMerged: o.trackers.GetSufficientSnapshot,
 		findPartialHolders: func() []*fleetstatus.NodeStatus { return wait.findPartialHolders(ctx, o.dialer) },

@@ -79,7 +79,7 @@ func TestRereadDoesNotTrustMappedPagesOfAJournaledFile(t *testing.T) {
 		},
 		"request": func(t *testing.T, d *download) {
 			t.Helper()
-			require.True(t, d.store.VerifyStored(t.Context(), d.getManifestDigest()))
+			require.True(t, d.store.VerifyStored(t.Context(), d.getManifestDigest(), VerifyOptions{}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -182,10 +182,13 @@ func (l *layout) findExtentsOfFinalFiles() *bitset.BitSet {
 	return extents
 }
 
-func (s *Store) hashAllExtents(ctx context.Context, l *layout, cached *cachedExtents) (isIntact bool, err error) {
-	extents := make([]int32, l.getExtentCount())
-	for index := range extents {
-		extents[index] = int32(index)
+// hashStoredExtents omits the extents in omitted.
+func (s *Store) hashStoredExtents(ctx context.Context, l *layout, omitted *bitset.BitSet, cached *cachedExtents) (isIntact bool, err error) {
+	extents := make([]int32, 0, l.getExtentCount())
+	for index := range l.getExtentCount() {
+		if !omitted.Test(uint(index)) {
+			extents = append(extents, int32(index))
+		}
 	}
 	var isDamaged atomic.Bool
 	err = s.handles.checkExtents(ctx, l, extents, func(check extentCheck) {
@@ -201,17 +204,26 @@ func (s *Store) hashAllExtents(ctx context.Context, l *layout, cached *cachedExt
 	return err == nil && !isDamaged.Load(), err
 }
 
+// VerifyOptions modify VerifyStored.
+type VerifyOptions struct {
+	// OmitsSharedData omits what Options.SharingThreshold would exempt from the reread before a switch to the release.
+	OmitsSharedData bool
+}
+
 // VerifyStored reads the release with manifestDigest from the disk, open or not, and reports whether it is intact.
 // An open release learns of any damage, and ListStoredPieces omits that of a closed one.
-func (s *Store) VerifyStored(ctx context.Context, manifestDigest manifest.Digest) bool {
+func (s *Store) VerifyStored(ctx context.Context, manifestDigest manifest.Digest, options VerifyOptions) bool {
 	for id, state := range s.listReleaseStates() {
 		if state.manifestDigest != manifestDigest || !state.isComplete {
 			continue
 		}
 		if l, err := s.loadLayout(id); err == nil && l.draft == nil {
 			var cached cachedExtents
-			startReading := s.seals.getReading()
-			if isIntact, _ := s.hashAllExtents(ctx, l, &cached); isIntact && s.rewriteIfOpen(ctx, id, &cached, startReading) {
+			startReading, omitted := s.seals.getReading(), l.newExtentSet()
+			if options.OmitsSharedData {
+				omitted = s.findActiveExtents(l)
+			}
+			if isIntact, _ := s.hashStoredExtents(ctx, l, omitted, &cached); isIntact && s.rewriteIfOpen(ctx, id, &cached, startReading) {
 				return true
 			}
 			if s.getOpenRelease(id) == nil {

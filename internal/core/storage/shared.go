@@ -87,6 +87,54 @@ func (r *Release) listActiveIndexes(minVerifiedAt int64) (indexes []*activeIndex
 	return indexes
 }
 
+// findActiveExtents returns the extents of l that are in a trusted inode or in trusted blocks of an active release,
+// or none if they do not reach the SharingThreshold. Damage in them would affect that release equally.
+func (s *Store) findActiveExtents(l *layout) *bitset.BitSet {
+	shared, activated := l.newExtentSet(), slices.SortedFunc(maps.Values(s.listActivated()), compareDigests)
+	if !s.options.SharingThreshold.IsEnabled() || slices.Contains(activated, l.id) {
+		return shared
+	}
+	for _, id := range slices.Compact(activated) {
+		if active := s.getUnsuspectedRelease(id); active != nil {
+			index := &activeIndex{release: active}
+			for file := range l.manifest.Files {
+				index.markSharedExtents(l, file, shared)
+			}
+		}
+	}
+	var sharedBytes int64
+	for extent := range shared.EachSet() {
+		sharedBytes += l.getExtentSize(int(extent))
+	}
+	if !s.options.SharingThreshold.AllowsSharing(sharedBytes) {
+		shared.ClearAll()
+	}
+	return shared
+}
+
+// markSharedExtents adds to shared the extents of a file of l that are linked to, or cloned from, the release of i.
+func (i *activeIndex) markSharedExtents(l *layout, file int, shared *bitset.BitSet) {
+	store, path := i.release.store, l.getFilePath(file)
+	fileSeal, isIntact := store.seals.findIntact(path, l.computeContentKey(file, nil))
+	if !isIntact {
+		return
+	}
+	_, isLinked := i.findLinkedFile(fileSeal)
+	var ranges []directio.Extent
+	if !isLinked {
+		ranges = listClonedRanges(path)
+	}
+	for extent := range l.listFileExtents(file) {
+		isShared := isLinked
+		if key, isCovered := l.computeBlocksKey(extent, ranges); isCovered {
+			_, isShared = i.findClonedFile(l.getExtentHash(extent), key)
+		}
+		if isShared {
+			shared.Set(uint(extent))
+		}
+	}
+}
+
 // isReplacedByEverySwitchLocked reports whether activeID is the release of each of switchChannels that has yet to switch to r.
 func (r *Release) isReplacedByEverySwitchLocked(activeID manifest.Digest, activated map[string]manifest.Digest) bool {
 	return !slices.ContainsFunc(r.switchChannels, func(channel string) bool { return activated[channel] != activeID && activated[channel] != r.id })

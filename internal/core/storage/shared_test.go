@@ -81,6 +81,30 @@ func TestFixAndRollbackNeitherReadNorWriteSharedFiles(t *testing.T) {
 	})
 }
 
+func TestVerificationBeforeARollbackOmitsOnlyTheDataOfTheActiveRelease(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	runOnEachFileSystem(t, func(t *testing.T, directory, _ string) {
+		t.Helper()
+		base, fix := stageSharedFix(t, directory, Options{})
+		fix.activate()
+		require.NoError(t, base.Close())
+		countReadPieces := func(d *download, options VerifyOptions, expectsIntact bool) int {
+			readBytes, _ := measureIO(t, func() {
+				require.Equal(t, expectsIntact, fix.store.VerifyStored(t.Context(), d.getManifestDigest(), options))
+			})
+			return readBytes / largePieceSize
+		}
+		forRollback := VerifyOptions{OmitsSharedData: true}
+		require.Zero(t, countReadPieces(base, forRollback, true))
+		require.Equal(t, 2*sharedPieceCount, countReadPieces(base, VerifyOptions{}, true))
+		require.Equal(t, 2*sharedPieceCount, countReadPieces(fix, forRollback, true), "the active release")
+		flipByte(t, base.getPath("a.bin"), 5*largePieceSize) // The page is still dirty.
+		countReadPieces(base, forRollback, false)
+	})
+}
+
 func TestCloneRereadsExactlyTheBlocksThatAreNotActive(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return

@@ -41,8 +41,8 @@ func newReconciler(n *node) *reconciler {
 	config.Labels = &n.config.Self.Labels
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
 	// With an unusable disk, the holdings stay listed: an origin may still refill from them.
-	config.VerifyStored = func(ctx context.Context, manifestDigest manifest.Digest) bool {
-		return !n.hasUnusableDisk() && n.store.VerifyStored(ctx, manifestDigest)
+	config.VerifyStored = func(ctx context.Context, reread replica.Reread) bool {
+		return !n.hasUnusableDisk() && n.store.VerifyStored(ctx, reread.ManifestDigest, storage.VerifyOptions{OmitsSharedData: reread.PrecedesRollback})
 	}
 	config.ListStoredPieces = func(manifestDigest manifest.Digest) []bool {
 		if n.hasUnusableDisk() {

@@ -10,8 +10,8 @@ import (
 )
 
 // verifyStored implements replica.Config.VerifyStored.
-func (e *pieceEngine) verifyStored(ctx context.Context, manifestDigest manifest.Digest) bool {
-	view := e.FindRelease(manifestDigest)
+func (e *pieceEngine) verifyStored(ctx context.Context, reread replica.Reread) bool {
+	view := e.FindRelease(reread.ManifestDigest)
 	return view != nil && view.RehashPieces(ctx, listRange(0, view.GetPieceCount()), time.Now()) == nil && view.GetProgress().IsDurable()
 }
 

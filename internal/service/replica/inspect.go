@@ -33,19 +33,20 @@ const (
 // Reread selects the release that a node is to read.
 type Reread struct {
 	ManifestDigest manifest.Digest
-	// UsesProbes ends the request once the node has answered no probe for RereadProbeTimeout.
-	UsesProbes bool
+	// PrecedesRollback ends the request once the node has answered no probe for RereadProbeTimeout,
+	// and lets a server omit the data that its switch to the release would not read either.
+	PrecedesRollback bool
 }
 
 // RequestReread returns once the node at address has read its copy of a release. It then repairs a damaged one
 // that a channel names. Unless forwardedNodeName is empty, the origin or tracker at address asks that node instead.
 func RequestReread(ctx context.Context, dialer *transport.Dialer, address, forwardedNodeName string, reread Reread) (isIntact bool, err error) {
-	request := &replicapb.RereadRequest{ManifestDigest: reread.ManifestDigest[:], ForwardedNodeName: forwardedNodeName, UsesProbes: reread.UsesProbes}
+	request := &replicapb.RereadRequest{ManifestDigest: reread.ManifestDigest[:], ForwardedNodeName: forwardedNodeName, PrecedesRollback: reread.PrecedesRollback}
 	response := &replicapb.RereadResponse{}
 	sendRequest := func(ctx context.Context) error {
 		return dialer.Call(ctx, address, rereadPath, request, response, maxHoldingsRequestSize)
 	}
-	if !reread.UsesProbes {
+	if !reread.PrecedesRollback {
 		err = sendRequest(ctx)
 	} else {
 		err = callWithProbes(ctx, sendRequest, func(ctx context.Context) error { return probeNode(ctx, dialer, address) })
@@ -85,7 +86,7 @@ func newRereadHandler(handleReread rereadFunc) http.Handler {
 		if len(digest) != len(manifest.Digest{}) {
 			return nil, fmt.Errorf("manifest_digest has %d bytes, expected %d", len(digest), len(manifest.Digest{}))
 		}
-		isIntact, err := handleReread(ctx, request.GetForwardedNodeName(), Reread{manifest.Digest(digest), request.GetUsesProbes()})
+		isIntact, err := handleReread(ctx, request.GetForwardedNodeName(), Reread{manifest.Digest(digest), request.GetPrecedesRollback()})
 		return &replicapb.RereadResponse{IsIntact: isIntact}, err
 	})
 }
@@ -99,9 +100,9 @@ func RegisterForwarder(routes *http.ServeMux, forwardReread rereadFunc) (paths [
 	return []string{rereadPath, holdingsPath}
 }
 
-// RereadCopy implements trackerclient.RereadFunc.
+// RereadCopy implements trackerclient.RereadFunc. Only a rollback asks through a tracker.
 func (s *Set) RereadCopy(ctx context.Context, manifestDigest manifest.Digest) (isIntact bool, err error) {
-	return s.handleReread(ctx, "", Reread{ManifestDigest: manifestDigest})
+	return s.handleReread(ctx, "", Reread{ManifestDigest: manifestDigest, PrecedesRollback: true})
 }
 
 func (s *Set) handleReread(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error) {
@@ -109,7 +110,7 @@ func (s *Set) handleReread(ctx context.Context, nodeName string, reread Reread) 
 	case s.plan.Load() == nil:
 		return false, ErrStarting
 	case nodeName == "":
-		return s.config.VerifyStored(ctx, reread.ManifestDigest), nil
+		return s.config.VerifyStored(ctx, reread), nil
 	case s.config.ForwardReread == nil:
 		return false, errors.New("a server forwards no reread")
 	}

@@ -73,8 +73,8 @@ type Config struct {
 	// FindRetained, unless it is nil, makes the node serve Channel.RetainedIDs. It returns
 	// the stored release with manifestDigest, or nil. Its results are equal while that is unchanged.
 	FindRetained func(manifestDigest manifest.Digest) RetainedPieces
-	// VerifyStored rereads the stored release with manifestDigest, and reports whether it is intact.
-	VerifyStored func(ctx context.Context, manifestDigest manifest.Digest) bool
+	// VerifyStored rereads a stored release, and reports whether it is intact.
+	VerifyStored func(context.Context, Reread) bool
 	// ForwardReread, which may be nil, is RequestReread for the node called nodeName.
 	ForwardReread func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
 	// ListUnchecked, which may be nil, returns the manifest digests of the stored releases that the node has yet to open or hash.

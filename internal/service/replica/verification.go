@@ -53,7 +53,7 @@ func (s *Set) runRereads(ctx context.Context) {
 	for {
 		select {
 		case reread := <-s.rereads.queue:
-			reread.isIntact = s.config.VerifyStored(ctx, reread.manifestDigest)
+			reread.isIntact = s.config.VerifyStored(ctx, Reread{ManifestDigest: reread.manifestDigest})
 			close(reread.done)
 		case <-ctx.Done():
 			return

@@ -426,10 +426,10 @@ type RereadRequest struct {
 	ManifestDigest []byte                 `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// If set, an origin forwards the request to the node with this name.
 	ForwardedNodeName string `protobuf:"bytes,2,opt,name=forwarded_node_name,json=forwardedNodeName,proto3" json:"forwarded_node_name,omitempty"`
-	// The forwarder ends the request once that node has answered no probe for 5 s.
-	UsesProbes    bool `protobuf:"varint,3,opt,name=uses_probes,json=usesProbes,proto3" json:"uses_probes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The forwarder ends the request once that node has answered no probe for 5 s, and a server omits what --sharing-threshold exempts.
+	PrecedesRollback bool `protobuf:"varint,3,opt,name=precedes_rollback,json=precedesRollback,proto3" json:"precedes_rollback,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RereadRequest) Reset() {
@@ -476,9 +476,9 @@ func (x *RereadRequest) GetForwardedNodeName() string {
 	return ""
 }
 
-func (x *RereadRequest) GetUsesProbes() bool {
+func (x *RereadRequest) GetPrecedesRollback() bool {
 	if x != nil {
-		return x.UsesProbes
+		return x.PrecedesRollback
 	}
 	return false
 }
@@ -672,12 +672,11 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"is_lasting\x18\x05 \x01(\bR\tisLasting\x12!\n" +
 	"\fis_unchecked\x18\a \x01(\bR\visUnchecked\x12\x1c\n" +
 	"\n" +
-	"is_at_risk\x18\b \x01(\bR\bisAtRisk\"\x89\x01\n" +
+	"is_at_risk\x18\b \x01(\bR\bisAtRisk\"\x95\x01\n" +
 	"\rRereadRequest\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12.\n" +
-	"\x13forwarded_node_name\x18\x02 \x01(\tR\x11forwardedNodeName\x12\x1f\n" +
-	"\vuses_probes\x18\x03 \x01(\bR\n" +
-	"usesProbes\"-\n" +
+	"\x13forwarded_node_name\x18\x02 \x01(\tR\x11forwardedNodeName\x12+\n" +
+	"\x11precedes_rollback\x18\x03 \x01(\bR\x10precedesRollback\"-\n" +
 	"\x0eRereadResponse\x12\x1b\n" +
 	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"X\n" +
 	"\x13StoredPiecesRequest\x12\x18\n" +
