@@ -15,3 +15,6 @@
 **Tests.** `TestFailedHookOfAVersion1ReportBecomesAnAttempt` and `TestUpgradeBindsVersion1NamesInTheOrderOfPublication` fail with the fixes disabled.
 
 **Successors of deleted tests.** `TestFailedHookOfAVersion1ReportIsMigrated`
+
+**A regression.** Once processes of other versions were refused, the release reached 7 of 12 servers again. The stored data was whole: a stopped fleet of each released version keeps its halt, even while its failed servers stay down (`TestStoredHaltOfAReleasedVersionNeedsNoFailedServer`). The running agents of version 1 switched, since they take a refused `/v1/reload` for consent.
+The refusal of that path is now a constant answer, "I have failed, and claim the slot" (`TestRunningAgentOfAReleasedVersionKeepsItsHaltBesideUpgradedPeers`). No new code can answer for a server that is down, so CHANGELOG.md says to restart the failed ones last.

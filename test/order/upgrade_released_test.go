@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -114,19 +115,121 @@ func TestOriginOfAReleasedVersionKeepsEveryRollbackRelease(t *testing.T) {
 	})
 }
 
+func (f *fleet) mapServersByName() map[string]e2e.ServerStatus {
+	servers := map[string]e2e.ServerStatus{}
+	for _, server := range f.getStatus().Servers {
+		servers[server.Name] = server
+	}
+	return servers
+}
+
+// haltRack publishes a release whose hook fails, and returns the two servers that have failed and the others.
+func (f *fleet) haltRack() (failed, waiting []*node) {
+	f.publish(0, "bad").RequireSuccess(f.tb)
+	e2e.WaitUntil(f.tb, "two servers have failed, and the others hold the release", func() bool {
+		failed, waiting = nil, nil
+		servers := f.mapServersByName()
+		for _, agent := range f.agents {
+			if server := servers[agent.name]; agent.readActive() == "bad" && strings.Contains(server.Reason, "exit status 1") {
+				failed = append(failed, agent)
+			} else if strings.Contains(server.Reason, "halted") {
+				waiting = append(waiting, agent)
+			}
+		}
+		return len(failed) == 2 && len(waiting) == len(f.agents)-2
+	})
+	return failed, waiting
+}
+
+// requireHaltUntilRollback requires that the upgraded fleet is halted, and has run only expectedRuns.
+func (f *fleet) requireHaltUntilRollback(expectedRuns [][]string) {
+	f.waitUntilRegistered()
+	f.runCommand(0, "resume").RequireSuccess(f.tb) // The first command after the first version forms the tracker group.
+	f.waitForStatus("halted")
+	assert.Equal(f.tb, expectedRuns, f.listHookRuns())
+	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(f.tb)
+	for index, runs := range f.listHookRuns() {
+		assert.Equal(f.tb, slices.Contains(expectedRuns[index], "bad"), slices.Contains(runs, "bad"), f.agents[index].name)
+	}
+}
+
+var rackOfFour = layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 4}
+
 func TestHaltOfAReleasedVersionOutlastsTheUpgrade(t *testing.T) {
 	t.Parallel()
-	runForReleasedFleets(t, releasedCommits[1:], layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 4}, func(t *testing.T, f *fleet) {
+	runForReleasedFleets(t, releasedCommits, rackOfFour, func(t *testing.T, f *fleet) {
 		t.Helper()
-		f.publish(0, "bad").RequireSuccess(t)
-		f.waitForStatus("halted: 2 of 4 servers")
-		f.waitForStatus("2 staged, 2 failed")
+		failed, waiting := f.haltRack()
 		expected := f.listHookRuns()
+		// The waiting servers stop first, since those of the first version ignore a failure on a server that is down.
+		f.upgradeNodes(slices.Concat(f.trackers, f.origins, failed, waiting)...)
+		f.requireHaltUntilRollback(expected)
+	})
+}
+
+func TestStoredHaltOfAReleasedVersionNeedsNoFailedServer(t *testing.T) {
+	t.Parallel()
+	runForReleasedFleets(t, releasedCommits, rackOfFour, func(t *testing.T, f *fleet) {
+		t.Helper()
+		failed, waiting := f.haltRack()
+		expected := f.listHookRuns()
+		for _, stopped := range slices.Concat(waiting, failed) {
+			stopped.Stop()
+		}
+		f.upgradeNodes(slices.Concat(f.trackers, f.origins)...)
+		startNodes(waiting...)
+		f.runCommand(0, "resume").RequireSuccess(t)
+		e2e.WaitUntil(t, "the upgraded servers are halted", func() bool {
+			servers := f.mapServersByName()
+			return !slices.ContainsFunc(waiting, func(agent *node) bool {
+				return servers[agent.name].State == "unreachable" || !strings.Contains(servers[agent.name].Reason, "halted")
+			})
+		})
+		startNodes(failed...)
+		f.requireHaltUntilRollback(expected)
+	})
+}
+
+func TestRunningAgentOfAReleasedVersionKeepsItsHaltBesideUpgradedPeers(t *testing.T) {
+	t.Parallel()
+	const twoPollIntervals = 5 * time.Second // of a halted agent of the first version
+	runForReleasedFleets(t, releasedCommits, rackOfFour, func(t *testing.T, f *fleet) {
+		t.Helper()
+		failed, waiting := f.haltRack()
+		expected := f.listHookRuns()
+		for _, upgraded := range slices.Concat(f.trackers, f.origins, waiting[:1], failed) {
+			f.upgradeNodes(upgraded)
+		}
+		require.Never(t, func() bool { return waiting[1].readActive() != "v1" }, twoPollIntervals, 100*time.Millisecond)
+		f.upgradeNodes(waiting[1])
+		f.requireHaltUntilRollback(expected)
+	})
+}
+
+func TestHaltedPlanOfAReleasedVersionOutlastsTheUpgrade(t *testing.T) {
+	t.Parallel()
+	runForReleasedFleets(t, planCommits, rackOfFour, func(t *testing.T, f *fleet) {
+		t.Helper()
+		args := f.listPublishArgs("bad", "--step", "server="+f.agents[0].name, "--bake", "1s")
+		f.runCommand(0, slices.Replace(args, 0, 1, "deploy")...).RequireFailure(t, 1, "halted")
+		f.upgradeNodes(f.listNodes()...)
+		f.requireHaltUntilRollback([][]string{{"v1", "bad"}, {"v1"}, {"v1"}, {"v1"}})
+	})
+}
+
+func TestCordonOfAReleasedVersionOutlastsTheUpgrade(t *testing.T) {
+	t.Parallel()
+	runForReleasedFleets(t, releasedCommits[2:], oneSite, func(t *testing.T, f *fleet) {
+		t.Helper()
+		f.runCommand(0, "cordon", f.agents[2].name).RequireSuccess(t)
+		f.publish(0, "v2", "--wait").RequireSuccess(t)
 		f.upgradeNodes(f.listNodes()...)
 		f.waitUntilRegistered()
-		f.waitForStatus("halted")
-		assert.Equal(t, expected, f.listHookRuns())
-		f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+		f.publish(0, "v3", "--wait").RequireSuccess(t)
+		f.runCommand(0, "rollback", "v2", "--wait").RequireSuccess(t)
+		assert.Equal(t, []string{"v1"}, f.listHookRuns()[2])
+		f.runCommand(0, "uncordon", f.agents[2].name).RequireSuccess(t)
+		f.waitUntilActive("v2", f.agents[2])
 	})
 }
 

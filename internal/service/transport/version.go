@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -12,6 +13,13 @@ import (
 // versionPrefix precedes every ALPN name on the wire. Increase its number with any incompatible
 // change between processes: those of different versions exchange nothing but a refusal.
 const versionPrefix = "v7 "
+
+// An agent of the first version stores no halt. It asks its rack peers before each switch, and takes an error for
+// consent. So the refusal of that request is the protobuf message {is_claiming_lane: true, has_hook_failed: true}.
+const (
+	firstVersionReloadPath    = "/v1/reload"
+	firstVersionReloadRefusal = "\x08\x01\x10\x01"
+)
 
 // ErrOtherVersion means that the two ends of a connection have different protocol versions.
 var ErrOtherVersion = errors.New("it runs another version of rackswarm; upgrade every tracker, origin, agent and command to one version")
@@ -50,7 +58,11 @@ func (s *Server) refuseOtherVersion(ctx context.Context, conn *Conn) {
 		handler(ctx, conn)
 		return
 	}
-	serveHTTP(ctx, conn, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	serveHTTP(ctx, conn, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == firstVersionReloadPath {
+			_, _ = io.WriteString(writer, firstVersionReloadRefusal) // The client repeats its request.
+			return
+		}
 		http.Error(writer, ErrOtherVersion.Error(), http.StatusUpgradeRequired)
 	}), s.logger)
 }
