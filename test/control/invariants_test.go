@@ -130,26 +130,38 @@ func (w *world) checkAction(source *server, action agentstate.Action) {
 		require.True(w.t, source.config.RevertsOnFailure, "at %s, %s reverts without consent", w.now, name)
 	case action.Kind != agentstate.ActionDrain && action.Kind != agentstate.ActionLoad:
 	case source.servedName != "":
-		w.checkRackLimit(source)
+		w.checkRackLimit(source, action.Release)
 	}
 }
 
-// checkRackLimit is called before source, which is in service, starts a hook.
-func (w *world) checkRackLimit(source *server) {
-	var rackSize int
-	var drainedNames []string
-	for _, other := range w.servers {
-		if other.config.Self.Location != source.config.Self.Location {
-			continue
+// checkRackLimit is called before source, which is in service, starts a hook for release. It applies
+// the limit to the whole rack, and to the subscribers of the second channel if the server is one.
+func (w *world) checkRackLimit(source *server, release agentstate.Release) {
+	rack := slices.DeleteFunc(slices.Clone(w.servers), func(other *server) bool { return other.config.Self.Location != source.config.Self.Location })
+	agent, groups := w.findServer(source.config.Self.Name), [][]*server{rack}
+	if agent.second != nil {
+		if agent.isDrained || agent.second.isDrained {
+			return // It is out of service already.
 		}
-		if rackSize++; (other == source || other.isDrained) && other.takesSlot() {
-			drainedNames = append(drainedNames, other.config.Self.Name)
-		}
+		groups = append(groups, slices.DeleteFunc(slices.Clone(rack), func(other *server) bool { return other.second == nil }))
 	}
-	require.LessOrEqual(w.t, len(drainedNames), max(rackSize*source.config.MaxReloadPercent/100, 1), "at %s, these servers are out of service: %s", w.now, drainedNames)
+	for _, group := range groups {
+		var drainedNames []string
+		for _, other := range group {
+			if slices.ContainsFunc(other.listChannels(), func(each *server) bool { return (each == source || each.isDrained) && each.takesSlot(source, release) }) {
+				drainedNames = append(drainedNames, other.config.Self.Name)
+			}
+		}
+		require.LessOrEqual(w.t, len(drainedNames), max(len(group)*source.config.MaxReloadPercent/100, 1), "at %s, these servers are out of service: %s", w.now, drainedNames)
+	}
 }
 
-// takesSlot reports whether the rack's limit covers the present activation of s.
-func (s *server) takesSlot() bool {
-	return !s.isDisturbed && s.machine.LastGood.Name != "" && !s.wasUnhealthy && !s.world.committed.State.IsCordoned(s.config.Self.Name)
+// takesSlot reports whether the present activation of s counts against the hook of source for release.
+func (s *server) takesSlot(source *server, release agentstate.Release) bool {
+	fleet := s.world.committed.State
+	isCounted := !s.isDisturbed || s.world.hasOnlyHarmlessFaults && s == source
+	if s.world.hasOnlyHarmlessFaults && s.drainRelease.Position == fleet.GetChannel(s.config.Channel).Active.Position {
+		isCounted = isCounted || !release.IsRollback || s.drainRelease.Position == release.Position
+	}
+	return isCounted && s.machine.LastGood.Name != "" && !s.wasUnhealthy && !fleet.IsCordoned(s.config.Self.Name)
 }

@@ -16,13 +16,18 @@ import (
 type edit struct {
 	record.Channel
 
+	name  string
 	fleet *record.State
 }
 
 func computeDigest(releaseName string) manifest.Digest { return sha256.Sum256([]byte(releaseName)) }
 
-// commitRecord reports whether the trackers have committed the result of command within 15 s.
 func (w *world) commitRecord(action record.Action, command func(*edit)) bool {
+	return w.commitRecordIn(channelName, action, command)
+}
+
+// commitRecordIn reports whether the trackers have committed the result of command, in the channel called name, within 15 s.
+func (w *world) commitRecordIn(name string, action record.Action, command func(*edit)) bool {
 	parent := w.committed
 	state := w.getController().ApplyRollbacks(parent.GetState()).Clone()
 	state.Position.Generation, state.Position.Sequence, state.Position.Nonce = 1, state.Position.Sequence+1, w.random.Uint64N(1<<63)
@@ -33,9 +38,9 @@ func (w *world) commitRecord(action record.Action, command func(*edit)) bool {
 	for _, each := range w.trackers {
 		state.Trackers.Addresses = append(state.Trackers.Addresses, each.member.Address)
 	}
-	next := &edit{Channel: state.GetChannel(channelName), fleet: &state}
+	next := &edit{Channel: state.GetChannel(name), name: name, fleet: &state}
 	command(next)
-	state.Channels[channelName] = next.Channel
+	state.Channels[name] = next.Channel
 	signed := w.records.Sign(state)
 	for range 30 {
 		for _, each := range w.trackers {
@@ -50,12 +55,17 @@ func (w *world) commitRecord(action record.Action, command func(*edit)) bool {
 
 func (w *world) requireCommit(action record.Action, command func(*edit)) {
 	w.t.Helper()
-	require.True(w.t, w.commitRecord(action, command), "%s is not committed", action)
+	w.requireCommitIn(channelName, action, command)
+}
+
+func (w *world) requireCommitIn(name string, action record.Action, command func(*edit)) {
+	w.t.Helper()
+	require.True(w.t, w.commitRecordIn(name, action, command), "%s is not committed", action)
 }
 
 func (w *world) newRelease(next *edit, name string) *record.Release {
 	for _, each := range w.servers {
-		each.isDisturbed = each.isDisturbed && (each.isDrained || each.isDown || each.side != 0 || each.pausedUntil > w.now || next.fleet.IsCordoned(each.config.Self.Name))
+		each.isDisturbed = each.isDisturbed && (each.isDrained || each.second != nil && each.second.isDrained || each.isDown || each.side != 0 || each.pausedUntil > w.now || next.fleet.IsCordoned(each.config.Self.Name))
 	}
 	if !slices.Contains(w.releaseNames, name) {
 		w.releaseNames = append(w.releaseNames, name)
@@ -65,7 +75,7 @@ func (w *world) newRelease(next *edit, name string) *record.Release {
 
 func (w *world) replaceActive(next *edit, release *record.Release) {
 	if replaced := next.Active; replaced != nil {
-		observed := w.getController().Channels[channelName].FindRollout(replaced.Position)
+		observed := w.getController().Channels[next.name].FindRollout(replaced.Position)
 		isWithdrawn := release.IsRollback && release.Name != replaced.Name
 		next.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: observed != nil && observed.Result == rollout.ResultSucceeded && !isWithdrawn})
 	}

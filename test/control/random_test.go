@@ -90,6 +90,40 @@ func TestBadReleasePassesNoStepUnderHarmlessFaults(t *testing.T) {
 	})
 }
 
+func TestTwoChannelsKeepEveryRackLimit(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		w.hasOnlyHarmlessFaults = true
+		for _, each := range w.servers {
+			if w.random.IntN(3) > 0 || each == w.servers[0] {
+				each.addSecondChannel()
+			}
+		}
+		publishBoth := func(name string) {
+			w.requireCommitIn(secondChannelName, record.ActionPublish, w.publishRelease(secondChannelName+name))
+			w.runFor(w.drawDuration(4 * time.Second))
+			w.requireCommit(record.ActionPublish, w.publishRelease(name))
+		}
+		for round := range 4 {
+			publishBoth(fmt.Sprint("release-", round))
+			for range 3 {
+				w.runFor(w.drawDuration(4 * time.Second))
+				w.injectHarmlessFault()
+			}
+			if w.runFor(w.drawDuration(20 * time.Second)); w.random.IntN(3) == 0 {
+				w.commitRecord(record.ActionRollback, w.rollBackToFirst())
+			}
+			w.runFor(quiescenceTime / 2)
+		}
+		publishBoth("last")
+		w.requireSuccess("last")
+		w.waitUntil("the last release of the second channel on every subscriber", func() bool {
+			return !slices.ContainsFunc(w.servers, func(each *server) bool {
+				return each.second != nil && each.second.servedName != secondChannelName+"last"
+			})
+		})
+	})
+}
+
 func (w *world) startRandomRollout(name string) {
 	switch w.random.IntN(5) {
 	case 0:
@@ -164,7 +198,7 @@ func (w *world) injectOtherEvent(backups []serverDisk) {
 func (w *world) isolateRack(rack string, duration time.Duration, others ...*host) {
 	for _, each := range w.servers {
 		if each.config.Self.Rack == rack {
-			others, each.isDisturbed = append(others, &each.host), true
+			others, each.isDisturbed = append(others, each.host), true
 		}
 	}
 	for _, isolated := range others {

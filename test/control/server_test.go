@@ -38,9 +38,12 @@ const (
 	defectDegrades    // after the hook; the service stops answering
 )
 
+// server is one channel of an agent.
 type server struct {
-	host
+	*host
 
+	// second is the agent's other channel, or nil. It shares the host and the process.
+	second      *server
 	world       *world
 	config      agentstate.Config
 	isEphemeral bool
@@ -61,8 +64,8 @@ type server struct {
 	serviceStartsAt time.Duration
 	// isDrained is set from the start of a hook until the end of an activation hook.
 	isDrained bool
-	// isDisturbed is set from a fault or a cordon, of which the controller may lack the result, until the next release.
-	isDisturbed bool
+	// drainRelease is that of the last hook.
+	drainRelease agentstate.Release
 	// wasUnhealthy is set if the service was already down at the start of that hook.
 	wasUnhealthy   bool
 	recordPosition record.Position
@@ -81,12 +84,27 @@ type receivedAssignment struct {
 	receivedAt time.Duration
 }
 
+func (s *server) listChannels() []*server {
+	if s.second == nil {
+		return []*server{s}
+	}
+	return []*server{s, s.second}
+}
+
 func (s *server) startProcess() {
-	s.isDown, s.pausedUntil, s.startCount, s.healthySince, s.config.ProcessID = false, 0, s.startCount+1, s.world.now, s.world.random.Uint64()
+	s.isDown, s.pausedUntil, s.startCount = false, 0, s.startCount+1
+	for _, each := range s.listChannels() {
+		each.config.BootID = s.config.BootID
+		each.startMachine()
+	}
+}
+
+func (s *server) startMachine() {
+	s.healthySince, s.config.ProcessID = s.world.now, s.world.random.Uint64()
 	s.machine = agentstate.Start(s.config, s.disk.state, s.disk.linkedID)
 	s.isCaughtUp, s.assignments, s.verifiedAt = false, [3]receivedAssignment{}, map[manifest.Digest]time.Duration{}
 	s.reconcile()
-	s.world.repeatOn(&s.host, 900*time.Millisecond+s.world.drawDuration(200*time.Millisecond), func() {
+	s.world.repeatOn(s.host, 900*time.Millisecond+s.world.drawDuration(200*time.Millisecond), func() {
 		if s.machine.NeedsHealthChecks() {
 			isLoading := s.world.now < s.serviceStartsAt
 			s.machine.ApplyHealthCheck(agentstate.CheckResult{FailureCause: map[bool]string{true: "connection refused"}[s.servedName == "" || isLoading], IsLoading: isLoading})
@@ -100,18 +118,22 @@ func (s *server) startProcess() {
 // killProcess leaves the service running.
 func (s *server) killProcess() {
 	if !s.isDown {
-		s.sendReport(session{})
+		for _, each := range s.listChannels() {
+			each.sendReport(session{})
+		}
 		s.isDown, s.isDisturbed = true, true
 	}
 }
 
 func (s *server) stopProcess() {
 	if !s.isDown {
-		if s.machine.Attempt != (agentstate.Attempt{}) {
-			s.machine.FinishAction(agentstate.Result{IsCancelled: true})
-			s.disk.state = s.machine.State
+		for _, each := range s.listChannels() {
+			if each.machine.Attempt != (agentstate.Attempt{}) {
+				each.machine.FinishAction(agentstate.Result{IsCancelled: true})
+				each.disk.state = each.machine.State
+			}
+			each.sendReport(session{hasDeparted: true})
 		}
-		s.sendReport(session{hasDeparted: true})
 		s.isDown, s.isDisturbed = true, true
 	}
 }
@@ -129,7 +151,7 @@ func (s *server) rebootHost() {
 func (s *server) sendReport(sent session) {
 	sent.report, sent.recordPosition, sent.startCount = s.report, s.recordPosition, s.startCount
 	for _, receiver := range s.world.trackers {
-		s.world.sendPacket(&s.host, &receiver.host, func() { receiver.receiveReport(s, sent) })
+		s.world.sendPacket(s.host, &receiver.host, func() { receiver.receiveReport(s, sent) })
 	}
 }
 
@@ -182,7 +204,9 @@ func (s *server) startAction(action agentstate.Action) {
 	if !s.isDrained {
 		s.wasUnhealthy = s.servedName == ""
 	}
-	s.world.checkAction(s, action)
+	if s.world.checkAction(s, action); action.Kind != agentstate.ActionCancel {
+		s.drainRelease = action.Release
+	}
 	actionCount, result := s.actionCount, agentstate.Result{IsCancelled: action.Kind == agentstate.ActionCancel}
 	duration, own := time.Millisecond, defect{}
 	switch action.Kind {
@@ -198,7 +222,7 @@ func (s *server) startAction(action agentstate.Action) {
 	case agentstate.ActionLoad:
 		s.servedName, s.isDrained, duration, own = "", true, s.world.drawDuration(maxActionDuration), s.findDefect(action.Release.Name)
 	}
-	s.world.scheduleOn(&s.host, duration, func() {
+	s.world.scheduleOn(s.host, duration, func() {
 		switch {
 		case s.actionCount != actionCount, own.kind == defectHangsHook:
 			return

@@ -37,9 +37,8 @@ func (t *tracker) receiveReport(source *server, next session) {
 
 // buildInput omits the servers that have left or expired for rollout.RemovalDelay.
 func (t *tracker) buildInput(fleet record.State, listeningTime time.Duration) rollout.Input {
-	var servers []rollout.Server
-	isRemoved := map[string]bool{}
-	for _, source := range t.world.servers {
+	servers, isRemoved := map[string][]rollout.Server{}, map[string]bool{}
+	for _, source := range t.world.listSubscribers() {
 		last, hasReport := t.disk.sessions[source]
 		silentTime := min(t.world.now-last.receivedAt, listeningTime)
 		listed := rollout.Server{Member: source.config.Self, Report: last.report, HasReport: hasReport, RecordPosition: last.recordPosition, HealthyTime: last.healthyTime}
@@ -55,11 +54,11 @@ func (t *tracker) buildInput(fleet record.State, listeningTime time.Duration) ro
 			listed.Presence = rollout.PresenceReconnecting
 		}
 		if !source.isEphemeral || silentTime < rollout.RemovalDelay {
-			servers = append(servers, listed)
+			servers[source.config.Channel] = append(servers[source.config.Channel], listed)
 		}
 	}
 	return rollout.Input{
-		Fleet: fleet, Servers: map[string][]rollout.Server{channelName: servers}, IsRemoved: func(name string) bool { return isRemoved[name] },
+		Fleet: fleet, Servers: servers, IsRemoved: func(name string) bool { return isRemoved[name] },
 		Now: t.readClock().UnixMilli(), ListeningTime: listeningTime,
 	}
 }
@@ -68,9 +67,9 @@ func (t *tracker) sendAssignment(receiver *server) {
 	last, sent := t.disk.sessions[receiver], receivedAssignment{}
 	state, newest, isCurrent := t.getCommittedView()
 	if isCurrent {
-		sent.version, sent.Assignment = state.Version, state.Assign(state.ApplyRollbacks(newest.GetState()), channelName, receiver.config.Self, last.report)
+		sent.version, sent.Assignment = state.Version, state.Assign(state.ApplyRollbacks(newest.GetState()), receiver.config.Channel, receiver.config.Self, last.report)
 	}
 	if last.isOpen && last.startCount == receiver.startCount {
-		t.world.sendPacket(&t.host, &receiver.host, func() { receiver.receiveAssignment(slices.Index(t.world.trackers, t), newest, sent) })
+		t.world.sendPacket(&t.host, receiver.host, func() { receiver.receiveAssignment(slices.Index(t.world.trackers, t), newest, sent) })
 	}
 }

@@ -85,7 +85,7 @@ func (t *tracker) runController() {
 	if view.IsCurrent && view.Log.State.Version != t.disk.state.Version {
 		t.disk.state = view.Log.State
 		t.world.checkState(view.Log.State)
-		for _, receiver := range t.world.servers {
+		for _, receiver := range t.world.listSubscribers() {
 			t.sendAssignment(receiver)
 		}
 	}

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	channelName = record.DefaultChannel
-	oneWayDelay = 2 * time.Millisecond
+	channelName       = record.DefaultChannel
+	secondChannelName = "second"
+	oneWayDelay       = 2 * time.Millisecond
 )
 
 // world is one fleet. A seed determines its run.
@@ -35,6 +36,8 @@ type world struct {
 	// committed is the newest record that any ledger has stored.
 	committed *record.Record
 	defects   map[string]defect // by release name
+	// hasOnlyHarmlessFaults makes checkRackLimit count the disturbed servers too.
+	hasOnlyHarmlessFaults bool
 
 	history
 }
@@ -50,6 +53,8 @@ type host struct {
 	isDown      bool
 	startCount  int
 	pausedUntil time.Duration
+	// isDisturbed is set on a server from a fault or a cordon, of which the controller may lack the result, until the next release.
+	isDisturbed bool
 }
 
 // newWorld returns a fleet of three trackers, in which every server runs the release "v1". Server 2 of rack 1 is called r1-2.
@@ -85,7 +90,7 @@ func (w *world) makeEphemeral() {
 }
 
 func (w *world) addServer(rack string, index int, configure func(*agentstate.Config)) {
-	added := &server{world: w, config: agentstate.Config{
+	added := &server{host: &host{}, world: w, config: agentstate.Config{
 		Self: topology.Member{Name: fmt.Sprint(rack, "-", index), Location: topology.Location{Site: "ams", Rack: rack}}, Channel: channelName, BootID: 1,
 		HasActivationHook: true, HasPreActivationHook: true, HasHealthCheck: true, HealthFailureThreshold: 1,
 		MaxReloadPercent: 25, MaxFailureCount: 2, RetainedCount: 2,
@@ -95,6 +100,21 @@ func (w *world) addServer(rack string, index int, configure func(*agentstate.Con
 	}
 	w.servers = append(w.servers, added)
 	added.startProcess()
+}
+
+// addSecondChannel subscribes s to secondChannelName too.
+func (s *server) addSecondChannel() {
+	s.second = &server{host: s.host, world: s.world, config: s.config}
+	s.second.config.Channel = secondChannelName
+	s.second.startMachine()
+}
+
+// listSubscribers returns each channel of each server.
+func (w *world) listSubscribers() (subscribers []*server) {
+	for _, each := range w.servers {
+		subscribers = append(subscribers, each.listChannels()...)
+	}
+	return subscribers
 }
 
 func (w *world) findServer(name string) *server {

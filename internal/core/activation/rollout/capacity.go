@@ -22,6 +22,7 @@ const (
 
 // rack is the capacity of the uncordoned servers with hooks at one location, over all channels.
 type rack struct {
+	passes  []*pass            // of the channels with hooks in the rack
 	servers map[string]*Server // one Server of each name
 	outages map[string]outage  // by node name, without outageNone
 	// isFull caches the refusals, since a pass only adds outages.
@@ -30,6 +31,7 @@ type rack struct {
 
 type refusal struct {
 	rollout  *Rollout
+	group    *pass
 	isBroken bool
 }
 
@@ -49,6 +51,7 @@ func measureCapacity(passes []*pass) map[topology.Location]*rack {
 			}
 		}
 		for location, servers := range p.racks {
+			getRack(location).passes = append(getRack(location).passes, p)
 			for _, server := range servers {
 				getRack(location).servers[server.Name] = server
 				addOutage(server.Name, location, p.classifyReport(server))
@@ -100,47 +103,86 @@ func classifyEntry(server *Server, entry Entry) outage {
 	}
 }
 
-// takeSlot reports whether the server of next may go out of service, and then counts it.
-// The limit applies to the whole rack, and to the subscribers of the channel among it.
+// takeSlot reports whether the server of next may go out of service, and then counts it. A drain concerns every
+// channel of the server, so the limit applies to the whole rack, and to the subscribers of each of those among it.
 func (r *rack) takeSlot(next request) bool {
-	own := r.outages[next.server.Name]
-	if key := (refusal{next.rollout, own == outageBroken}); own != outageActivating {
-		if r.isFull[key] = r.isFull[key] || !r.hasSlot(next, true) || !r.hasSlot(next, false); r.isFull[key] {
+	name := next.server.Name
+	if r.outages[name] == outageActivating {
+		return r.canContinueOutage(next)
+	}
+	lacksSlot := func(group *pass) bool {
+		if group != nil && !group.hasSubscriberWithHooks(name) {
 			return false
 		}
+		key := refusal{next.rollout, group, r.outages[name] == outageBroken}
+		r.isFull[key] = r.isFull[key] || !r.hasSlot(next, group)
+		return r.isFull[key]
 	}
-	r.outages[next.server.Name] = outageActivating
+	if lacksSlot(nil) || slices.ContainsFunc(r.passes, lacksSlot) {
+		return false
+	}
+	r.outages[name] = outageActivating
 	return true
 }
 
-// hasSlot applies the limit of the whole rack, or else that of the channel. An absent server keeps its slot.
-// But it leaves one to a release that it has not heard of, so that a dead server blocks no later rollback or fix.
-func (r *rack) hasSlot(next request, isWholeRack bool) bool {
+func (p *pass) hasSubscriberWithHooks(nodeName string) bool {
+	server := p.byName[nodeName]
+	return server != nil && server.mayHaveHooks()
+}
+
+// canContinueOutage reports whether a server that is out of service already may have the grant of next. It waits
+// only for the grants of that rollout, since servers that have exceeded a limit would otherwise wait for each other.
+func (r *rack) canContinueOutage(next request) bool {
 	servers := next.racks[next.server.Location]
-	if isWholeRack && len(r.servers) > len(servers) {
-		servers = slices.Collect(maps.Values(r.servers))
+	grantCount := countFunc(servers, func(server *Server) bool {
+		return r.outages[server.Name] == outageActivating && !server.isAbsent() && next.rollout.Entries[server.Name].Phase == PhaseGranted
+	})
+	return grantCount < max(countSlots(servers), 1)
+}
+
+// hasSlot applies the limit of the subscribers of group, or that of the whole rack if group is nil.
+func (r *rack) hasSlot(next request, group *pass) bool {
+	servers := slices.Collect(maps.Values(r.servers))
+	if group != nil {
+		servers = group.racks[next.server.Location]
 	}
 	var counts [outageActivating + 1]int
 	keepsSlots := getMaxFailureCount(servers) > 0
 	for name, kind := range r.outages {
-		hasOwnGrant := next.rollout.Entries[name].Phase == PhaseGranted
 		switch {
-		case !isWholeRack && !hasOwnGrant && next.byName[name] == nil:
-		case kind == outageAbsent && keepsSlots && (hasOwnGrant || next.isDrainedForRelease(name)):
+		case group != nil && group.byName[name] == nil && !group.hasRunningOutage(name):
+		case kind == outageAbsent && keepsSlots && r.holdsLastSlot(name, next):
 			counts[outageActivating]++
 		case kind != outageBroken || r.outages[next.server.Name] != outageBroken:
 			counts[kind]++
 		}
 	}
-	slotCount := len(servers) * getMaxReloadPercent(servers) / 100
-	return counts[outageActivating]+counts[outageBroken] < max(slotCount-counts[outageAbsent], 1)
+	return counts[outageActivating]+counts[outageBroken] < max(countSlots(servers)-counts[outageAbsent], 1)
 }
 
-// isDrainedForRelease reports whether the last report of the server was out of service on its way to the release of the rollout.
-func (s *scope) isDrainedForRelease(nodeName string) bool {
-	server := s.byName[nodeName]
-	return server != nil && server.Report.IsOutOfService && server.Report.AssignedName == s.rollout.ReleaseName
+// holdsLastSlot reports whether an absent server withholds even the last slot from next. It leaves that to a later
+// release of its channel and to any rollback, which a dead server would otherwise block.
+func (r *rack) holdsLastSlot(nodeName string, next request) bool {
+	isRollback := next.release != nil && next.release.IsRollback
+	return next.hasOutageIn(next.rollout, nodeName) || !isRollback && slices.ContainsFunc(r.passes, func(other *pass) bool {
+		return other != next.pass && other.hasRunningOutage(nodeName)
+	})
 }
+
+// hasRunningOutage is hasOutageIn for any unfinished rollout of the active or the staged release.
+func (p *pass) hasRunningOutage(nodeName string) bool {
+	return slices.ContainsFunc(p.Rollouts, func(rollout *Rollout) bool { return p.isRunning(rollout) && p.hasOutageIn(rollout, nodeName) })
+}
+
+// hasOutageIn reports whether the server has a grant in rollout, or was last out of service on its way to that release.
+func (p *pass) hasOutageIn(rollout *Rollout, nodeName string) bool {
+	server := p.byName[nodeName]
+	isDrained := server != nil && server.Report.IsOutOfService && server.Report.AssignedName == rollout.ReleaseName
+	return isDrained || rollout.Entries[nodeName].Phase == PhaseGranted
+}
+
+// countSlots may return 0, although one server may always be out of service.
+func countSlots(servers []*Server) int { return len(servers) * getMaxReloadPercent(servers) / 100 }
 
 // getMaxReloadPercent returns the lowest value that any of servers has reported.
 func getMaxReloadPercent(servers []*Server) int {

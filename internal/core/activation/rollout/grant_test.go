@@ -88,6 +88,45 @@ func TestLimitAlsoHoldsAmongTheSubscribersOfAChannel(t *testing.T) {
 	require.Equal(t, []int{0}, listGrantedIndexes(state, fleet, own))
 }
 
+func TestLimitOfAChannelHoldsForServersWithAGrantInAnother(t *testing.T) {
+	// The rack has 8 servers and 2 slots. Its 4 subscribers of llm have 1 slot. Servers 0 and 1 request v2, and the others run it.
+	fleet, servers := newLargeFleet()
+	fleet.Channels["other"] = fleet.Channels["llm"]
+	other := servers[:8]
+	for index := 2; index < len(other); index++ {
+		report := &other[index].Report
+		report.RunningName, report.RunningPosition, report.AwaitedPosition = "v2", fleet.Position, record.Position{}
+	}
+	own := slices.Clone(other[:4])
+	require.Equal(t, []int{0}, listGrantedIndexes(Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own}}), fleet, own))
+
+	state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"other": other}})
+	state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own, "other": other}})
+	require.Equal(t, []int{0}, listGrantedIndexes(state, fleet, own))
+}
+
+func TestGrantKeepsTheLimitOfEveryChannelOfItsServer(t *testing.T) {
+	// The rack has 8 servers and 2 slots. Servers 0 and 1 also subscribe to a channel without a rollout, which has 1 slot.
+	fleet, servers := newLargeFleet()
+	fleet.Channels["other"] = record.Channel{}
+	own := servers[:8]
+	own[7].Report.RunningName, own[7].Report.RunningPosition, own[7].Report.AwaitedPosition = "v2", fleet.Position, record.Position{}
+	state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own, "other": own[:2]}})
+	require.Equal(t, []int{0, 2}, listGrantedIndexes(state, fleet, own))
+}
+
+func TestAbsentServerOfAnotherRolloutLeavesTheLastSlotOnlyToARollback(t *testing.T) {
+	for isRollback, expected := range map[bool][]int{false: nil, true: {1}} {
+		fleet, servers := newLargeFleet()
+		own := servers[:4]
+		fleet.Channels["other"] = record.Channel{Active: new(*fleet.Channels["llm"].Active)}
+		state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"other": own}})
+		own[0].Presence, fleet.Channels["llm"].Active.IsRollback = PresenceSilent, isRollback
+		state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own, "other": own}})
+		require.Equal(t, expected, listGrantedIndexes(state, fleet, own), "isRollback=%t", isRollback)
+	}
+}
+
 func TestSecondHalfOfALargeRackWaitsForTheSoak(t *testing.T) {
 	for healthyTime, expectedCount := range map[time.Duration]int{time.Second: 0, 6 * time.Second: 3} {
 		fleet, servers := newLargeFleet()
