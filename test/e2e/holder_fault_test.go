@@ -166,3 +166,23 @@ func TestRepeatedRollbacksSucceedOnAFullBtrfs(t *testing.T) {
 		fleet.MustRun("rollback", []string{"v1", "v2"}[rollbackCount%2], "--wait")
 	}
 }
+
+func TestVoterStartsOnAReadOnlyDisk(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	agent := fleet.Agents[0]
+	disk := restartOnVolume(t, agent, "ext4")
+	fleet.WaitUntilRegistered()
+	publishSequence(t, fleet, 1, 1, smallSize, "--wait")
+	WaitUntil(t, "the server has a log", func() bool {
+		_, err := os.Stat(filepath.Join(disk.directory, "state", "log", "log.db"))
+		return err == nil
+	})
+	agent.Stop()
+	WaitUntil(t, "the server is unreachable", func() bool { return fleet.GetStatus().Servers[0].State == "unreachable" })
+	output, err := exec.CommandContext(t.Context(), "mount", "-o", "remount,ro", disk.directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	agent.Start()
+	WaitUntil(t, "the server reports", func() bool { return fleet.GetStatus().Servers[0].State != "unreachable" })
+	fleet.MustRun("pause")
+}

@@ -50,11 +50,14 @@ type store struct {
 	mountID   []byte
 	// inode reveals a restored copy of the files, and mountID one of the block device.
 	inode    durable.InodeFile
-	database *bbolt.DB // nil until the first write, unless it has existed
+	database *bbolt.DB // nil until the first write
 	file     *os.File  // of database
+	// hasLog is set once the file at getPath has been loaded or created. Any other file there is damaged or partial.
+	hasLog bool
 }
 
 // openStore returns what the directory holds, and what can be told about its age. It treats a damaged database as an empty disk.
+// It needs no write to succeed, so a node with a read-only disk starts, and serves its releases.
 func openStore(stateDirectory string, logger *slog.Logger) (s *store, stored consensus.Stored, diskState consensuspb.DiskState, err error) {
 	directory := filepath.Join(stateDirectory, directoryName)
 	s = &store{directory: directory, mountID: storage.IdentifyMount(stateDirectory), inode: durable.InodeFile(filepath.Join(directory, "inode"))}
@@ -63,13 +66,13 @@ func openStore(stateDirectory string, logger *slog.Logger) (s *store, stored con
 	}
 	isRestored := !s.inode.IsOriginal() || s.inode.DetectRestore()
 	stored, mountID, err := s.load()
-	switch {
-	case errors.Is(err, errDamaged):
+	s.close()
+	switch s.hasLog = err == nil; {
+	case errors.Is(err, errDamaged), errors.Is(err, unix.EIO):
 		logger.Warn("log is damaged; the member will catch up as with an empty disk", "path", s.getPath(), "error", err)
-		s.close()
-		return s, consensus.Stored{Identity: &consensuspb.Identity{}}, diskState, os.Remove(s.getPath())
+		_ = os.Remove(s.getPath()) // The first write repeats that.
+		return s, consensus.Stored{Identity: &consensuspb.Identity{}}, diskState, nil
 	case err != nil:
-		s.close()
 		return nil, stored, diskState, fmt.Errorf("open %s: %w", s.getPath(), err)
 	case isRestored:
 		_ = s.inode.Invalidate() // After a failure, the token still shows the restore.
@@ -83,9 +86,9 @@ func openStore(stateDirectory string, logger *slog.Logger) (s *store, stored con
 
 func (s *store) getPath() string { return filepath.Join(s.directory, databaseFileName) }
 
-func (s *store) openDatabase() (err error) {
+func (s *store) openDatabase(isReadOnly bool) (err error) {
 	s.database, err = bbolt.Open(s.getPath(), 0o600, &bbolt.Options{
-		Timeout: time.Second, FreelistType: bbolt.FreelistMapType,
+		Timeout: time.Second, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly, PreLoadFreelist: true,
 		OpenFile: func(path string, flag int, mode os.FileMode) (_ *os.File, err error) {
 			s.file, err = os.OpenFile(path, flag, mode)
 			return s.file, err
@@ -104,7 +107,7 @@ func (s *store) load() (stored consensus.Stored, mountID []byte, err error) {
 			err = fmt.Errorf("%w: %v", errDamaged, cause)
 		}
 	}()
-	if err := s.openDatabase(); errors.As(err, new(*fs.PathError)) {
+	if err := s.openDatabase(true); errors.As(err, new(*fs.PathError)) {
 		return stored, nil, err
 	} else if err != nil {
 		return stored, nil, fmt.Errorf("%w: %w", errDamaged, err)
@@ -150,7 +153,7 @@ func putValue(bucket *bbolt.Bucket, key []byte, message proto.Message) error {
 // write returns once change is durable.
 func (s *store) write(change *consensus.Write) error {
 	if s.database == nil {
-		if err := s.createDatabase(); err != nil {
+		if err := s.openForWriting(); err != nil {
 			return err
 		}
 	}
@@ -170,17 +173,21 @@ func (s *store) write(change *consensus.Write) error {
 	return s.inode.Store()                                                                     // The stored identity now accounts for any restore.
 }
 
-func (s *store) createDatabase() error {
-	if err := os.MkdirAll(s.directory, 0o750); err != nil {
+func (s *store) openForWriting() error {
+	if s.hasLog {
+		return s.openDatabase(false)
+	}
+	if err := errors.Join(os.MkdirAll(s.directory, 0o750), os.RemoveAll(s.getPath())); err != nil {
 		return err
 	}
-	if err := s.openDatabase(); err != nil {
+	if err := s.openDatabase(false); err != nil {
 		return errors.Join(err, os.RemoveAll(s.getPath())) // A full disk leaves a partial file.
 	}
 	if err := errors.Join(durable.SyncDirectory(s.directory), durable.SyncDirectory(filepath.Dir(s.directory))); err != nil {
 		s.close()
 		return err
 	}
+	s.hasLog = true
 	return nil
 }
 
