@@ -315,15 +315,17 @@ func TestSlowServerIsBypassed(t *testing.T) {
 
 func TestBypassEndsWhenTransitSiteRecovers(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, 1, threeSites, chainGraph, "topology.racks_per_site = 1", "topology.rack_sizes = [2, 1, 3]", `release.size = "500MiB"`)
-	slowPort := f.serversByName["s2-r1-01"].port
-	degradeLink(slowPort, "in", 0.001)
-	f.publishVersion("v1")
-	f.advance(6 * time.Second)
-	require.Greater(t, f.serversByName["s3-r1-01"].computeShare(f.newest.files), 0.03, "share imported through the bypass")
-	slowPort.setShare(1)
-	f.waitForServers()
-	require.Less(t, f.measurements[0].SiteIngressCopies, 1.3)
+	requireMedians(t, func(seed uint64) []result {
+		f := startFleet(t, seed, threeSites, chainGraph, "topology.racks_per_site = 1", "topology.rack_sizes = [2, 1, 3]", `release.size = "500MiB"`)
+		slowPort := f.serversByName["s2-r1-01"].port
+		degradeLink(slowPort, "in", 0.001)
+		f.publishVersion("v1")
+		f.advance(6 * time.Second)
+		require.Greater(t, f.serversByName["s3-r1-01"].computeShare(f.newest.files), 0.03, "share imported through the bypass")
+		slowPort.setShare(1)
+		f.waitForServers()
+		return []result{{"copies into a site", f.measurements[0].SiteIngressCopies, 1.3}}
+	})
 }
 
 func TestBypassTrialsCostFewCopies(t *testing.T) {

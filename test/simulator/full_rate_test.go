@@ -79,7 +79,7 @@ func TestServerThatJoinsASlowRackPeerImportsOneCopy(t *testing.T) {
 
 func TestLargeRackThatServersJoinMeetsTheTarget(t *testing.T) {
 	t.Parallel()
-	f := startFastChain(t, "topology.sites = 1", "topology.racks_per_site = 3", "topology.rack_sizes = [40, 2, 2]", `fleet.offline = ["s1-r1-[123]*"]`)
+	f := startFastChain(t, 1, "topology.sites = 1", "topology.racks_per_site = 3", "topology.rack_sizes = [40, 2, 2]", `fleet.offline = ["s1-r1-[123]*"]`)
 	f.publishVersion("v1")
 	f.runStep(scenario.Step{Action: "start", AfterFloors: 0.15})
 	f.waitForServers()

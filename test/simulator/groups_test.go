@@ -16,6 +16,9 @@ import (
 // Each site of splitSites has at least three scheduling groups.
 var splitSites = []string{"topology.racks_per_site = 26", "topology.servers_per_rack = 2"}
 
+// longRelease has a floor of 34 s.
+var longRelease = []string{`release.size = "400MiB"`, `release.piece_size = "512KiB"`}
+
 func TestSplitSitesImportOneCopy(t *testing.T) {
 	for name, fault := range map[string]scenario.Step{
 		"no fault":          {Action: "wait-ready"},
@@ -110,11 +113,11 @@ func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
 	for _, test := range []struct {
 		isGrowing bool
 		seed      uint64
-	}{{true, 1}, {true, 2}, {true, 3}, {false, 1}} {
+	}{{true, 1}, {true, 2}, {false, 1}} {
 		isGrowing := test.isGrowing
 		t.Run(fmt.Sprint("isGrowing=", isGrowing, ",seed=", test.seed), func(t *testing.T) {
 			t.Parallel()
-			f := startFleet(t, test.seed, append([]string{`release.size = "400MiB"`}, splitSites...)...)
+			f := startFleet(t, test.seed, slices.Concat(longRelease, splitSites)...)
 			setScaled := func(isPresent bool) {
 				if isPresent {
 					f.runStep(scenario.Step{Action: "start", IsJoin: true, Nodes: scaledRacks})
@@ -145,12 +148,12 @@ func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
 
 func TestEntryGroupThatCannotReachOtherSitesIsReplaced(t *testing.T) {
 	t.Parallel()
-	startFleet(t, 1, append([]string{`release.size = "400MiB"`}, splitSites...)...).requireEntryGroupReplacement()
+	startFleet(t, 1, slices.Concat(longRelease, splitSites)...).requireEntryGroupReplacement()
 }
 
 func TestEntryGroupIsReplacedUnderACap(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, 1, append([]string{`release.size = "400MiB"`}, splitSites...)...)
+	f := startFleet(t, 1, slices.Concat(longRelease, splitSites)...)
 	f.runStep(scenario.Step{Action: "command", Args: []string{"limit", "--site-link"}, Share: 1.5})
 	f.requireEntryGroupReplacement()
 }

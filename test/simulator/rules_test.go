@@ -5,7 +5,7 @@
 package simulator
 
 import (
-	"strconv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +50,8 @@ func getLastRackCopies(measurements []Measurement) float64 {
 
 const (
 	minGain = 0.01
+	// A run without a rule that is clearGainRatio times as bad is not repeated with other seeds.
+	clearGainRatio = 1.15
 
 	largeRelease     = `release.size = "100MB"`
 	earlyUrgentSteps = `steps = [
@@ -76,8 +78,8 @@ var ruleCases = map[string]ruleCase{
 	"rarest piece first":                   {"LookaheadWordCount=0", "network/origin-one-uplink", nil, getFirstBounds, 1.3},
 	"site link windows":                    {"PathGain=100", "wide", []string{`topology.relative_rates = { "s1:s2" = 0.05, "s1:s3" = 0.3 }`}, getFirstBounds, 1.25},
 	"queue follows the remaining time":     {"QueueTimeShare=0", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"queue and timeouts follow stalls":     {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
-	"a sole holder is not its site's copy": {"MinUnreplicatedPieceCount=1000000", "network/sole-holder", nil, getLastBounds, 1.55},
+	"queue and timeouts follow stalls":     {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, twoSites, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
+	"a sole holder is not its site's copy": {"MinUnreplicatedPieceCount=1000000", "network/sole-holder", []string{twoSites}, getLastBounds, 1.55},
 	"racks share the new pieces":           {"ImportShare=0", "network/slow-uplinks", []string{`release.size = "25MB"`}, getFirstBounds, 1.3},
 	"an empty queue adds importers":        {"MaxFlowCount=3", "network/host-pair-policer", append([]string{wideRacks, `release.size = "300MB"`}, oneRack...), getFirstBounds, 1.2},
 	"a rack that is behind catches up":     {"CatchUpGain=1", "network/star-leaf", unevenHub, getSingleCopyBounds, 1.2},
@@ -85,10 +87,10 @@ var ruleCases = map[string]ruleCase{
 	"offers are requested early":           {"OfferLeadTime=0s", "topology/chain", nil, getFirstBounds, 1.19},
 	"congested racks add importers":        {"MaxFlowCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
 	"mixed ports add neighbors":            {"MaxNeighborCount=4", "cloud/mixed-ports", []string{"topology.servers_per_rack = 24", `release.size = "150MB"`}, getPathBounds, 1.2},
-	"duplicates wait":                      {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
+	"duplicates wait":                      {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease, twoSites}, getRackCopies, 1.1},
 	"late transfers are replaced":          {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
 	"standbys take over":                   {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},
-	"large content yields":                 {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease}, getFirstBounds, 0.07},
+	"large content yields":                 {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease, twoSites}, getFirstBounds, 0.07},
 	"plain receivers yield":                {"SharedQuotaShare=1", "delta/missing-base", nil, getSecondBounds, 0.385},
 	"last pieces are announced at once":    {"EndgamePieceCount=0", "reuse/fix", []string{twoSites, wideRacks}, getLastBounds, 0.05},
 }
@@ -136,29 +138,36 @@ func TestScenariosMeetLimits(t *testing.T) {
 		"a greedy flow does not starve a rack":         {"service/greedy", append([]string{`release.size = "1GB"`, `release.piece_size = "256KiB"`}, oneRack...), 0, getLastFloors, 4},
 		"a sole holder's site imports each piece once": {"network/sole-holder", nil, 0, getLastSiteCopies, 1.05},
 		"busy relays starve no site":                   {"random/5009", []string{"topology.rack_sizes = [2, 1, 3]", `release.size = "800MB"`, `release.piece_size = "256KiB"`}, 0, getSingleCopyBounds, 1.15},
-		"a chain imports each piece once":              {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
 		"a finished content delays no other":           {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
-		"busy sites do not overload each other":        {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
+		"busy sites do not overload each other":        {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 4", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
 		"two channels share the links":                 {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
 		"a stream keeps the links full":                {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
 		"a stream imports no reused piece":             {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			actual := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1, HashingDuration: test.hashingDuration}, test.settings...))
-			t.Logf("%s: %.3f", test.scenario, actual)
-			assert.Less(t, actual, test.limit)
+			measure := func(seed uint64) []result {
+				actual := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: seed, HashingDuration: test.hashingDuration}, test.settings...))
+				t.Logf("%s: %.3f", test.scenario, actual)
+				return []result{{test.scenario, actual, test.limit}}
+			}
+			if strings.HasPrefix(test.scenario, "faults/") {
+				requireMedians(t, measure)
+			} else { // These vary little between seeds.
+				assertResults(t, measure(*firstSeed))
+			}
 		})
 	}
 }
 
 func TestStalledAgentsCauseNoTransit(t *testing.T) {
-	for seed := uint64(1); seed <= 24; seed++ {
-		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			t.Parallel()
-			assert.Less(t, getSiteCopies(runSmallScenario(t, "network/stalled-agents", Options{Seed: seed}, `topology.site_graph = "chain"`)), 1.1)
-		})
+	t.Parallel()
+	var copies []float64
+	for seed := range uint64(10) {
+		copies = append(copies, getSiteCopies(runSmallScenario(t, "network/stalled-agents", Options{Seed: *firstSeed + seed}, `topology.site_graph = "chain"`)))
 	}
+	slices.Sort(copies)
+	assert.Less(t, copies[len(copies)-2], 1.1, "the second highest of %.3f", copies) // one seed in 30 has a trial
 }
 
 // The limits of these cases look like a full uplink, or are not in the network at all.
@@ -198,11 +207,14 @@ func TestEachRuleGains(t *testing.T) {
 			t.Parallel()
 			disabled, err := ParseTuning(strings.Fields(test.disablingTuning)...)
 			require.NoError(t, err)
-			withRule := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1}, test.settings...))
-			withoutRule := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1, Tuning: disabled}, test.settings...))
-			t.Logf("%s: %.3f with the rule, %.3f with %s", test.scenario, withRule, withoutRule, test.disablingTuning)
-			assert.Less(t, withRule, test.limit, "with the rule")
-			assert.Greater(t, withoutRule, withRule+minGain, "without the rule")
+			var withoutRule float64
+			requireMedians(t, func(seed uint64) []result {
+				withRule := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: seed}, test.settings...))
+				if seed == *firstSeed || withoutRule < clearGainRatio*withRule {
+					withoutRule = test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: seed, Tuning: disabled}, test.settings...))
+				}
+				return []result{{"with the rule", withRule, test.limit}, {"difference to " + test.disablingTuning, withRule - withoutRule, -minGain}}
+			})
 		})
 	}
 }

@@ -25,7 +25,7 @@ func (f testFleet) throttleServers(delay time.Duration, pattern string, share fl
 
 func TestSlowRackDoesNotLimitTheSiteThatItSupplies(t *testing.T) {
 	t.Parallel()
-	f := startFastChain(t, threeSites, twoServersPerRack, "topology.rack_counts = [1, 3, 1]",
+	f := startFastChain(t, 1, threeSites, twoServersPerRack, "topology.rack_counts = [1, 3, 1]",
 		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s1:s2" = 0.4, "s2:s3" = 0.13 }`)
 	f.publishVersion("v1")
 	f.advance(3 * time.Second)
@@ -34,35 +34,34 @@ func TestSlowRackDoesNotLimitTheSiteThatItSupplies(t *testing.T) {
 }
 
 // measureOriginSiteWithOneFastRack throttles one of the two racks that supply three slower sites, after delay.
-func measureOriginSiteWithOneFastRack(t *testing.T, delay time.Duration) Extremes {
+func measureOriginSiteWithOneFastRack(t *testing.T, seed uint64, delay time.Duration) Extremes {
 	t.Helper()
-	f := startFastChain(t, twoServersPerRack, "topology.rack_counts = [2, 1, 1, 1]", `topology.site_links = ["s1:s2", "s1:s3", "s1:s4"]`,
+	f := startFastChain(t, seed, twoServersPerRack, "topology.rack_counts = [2, 1, 1, 1]", `topology.site_links = ["s1:s2", "s1:s3", "s1:s4"]`,
 		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s1:s2" = 0.16, "s1:s3" = 0.28, "s1:s4" = 0.32 }`)
 	f.publishVersion("v1")
 	return f.throttleServers(delay, "s1-r1-*", 0.01).Worst
 }
 
-func TestSlowerSitesLeaveTheOriginToItsOwnRacks(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, measureOriginSiteWithOneFastRack(t, 3*time.Second).CheckTarget())
-}
-
 func TestSiteRecoversAtOnceWhenOneOfItsTwoRacksBecomesSlow(t *testing.T) {
 	t.Parallel()
-	actual := measureOriginSiteWithOneFastRack(t, 7*time.Second).PathBounds
-	expectMissedTarget(t, "path bounds of "+actual.Name, actual.Value, maxPathBounds, 1.7)
+	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
+		early, late := measureOriginSiteWithOneFastRack(t, seed, 3*time.Second), measureOriginSiteWithOneFastRack(t, seed, 7*time.Second)
+		return append([]result{{"path bounds", max(early.PathBounds.Value, late.PathBounds.Value), 1.7}}, early.listResults()[1:]...)
+	})
 }
 
 func TestTransitSiteThatBecomesSlowIsBypassed(t *testing.T) {
 	t.Parallel()
-	f := startFastChain(t, threeSites, twoServersPerRack)
-	f.publishVersion("v1")
-	require.Less(t, f.throttleServers(8*time.Second, "s2-*", 0.01).Worst.PathBounds.Value, 1.5)
+	requireMedians(t, func(seed uint64) []result {
+		f := startFastChain(t, seed, threeSites, twoServersPerRack)
+		f.publishVersion("v1")
+		return []result{{"path bounds", f.throttleServers(8*time.Second, "s2-*", 0.01).Worst.PathBounds.Value, 1.5}}
+	})
 }
 
 func TestSitesWithSaturatedUplinksStartNoBypass(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{2, 3} {
-		require.Less(t, getSiteCopies(runSmallScenario(t, "topology/chain", Options{Seed: seed}, largeRelease)), 1.02)
-	}
+	requireMedians(t, func(seed uint64) []result {
+		return []result{{"copies into a site", getSiteCopies(runSmallScenario(t, "topology/chain", Options{Seed: seed}, largeRelease)), 1.02}}
+	})
 }

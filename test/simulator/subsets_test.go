@@ -79,12 +79,12 @@ func TestRackImportsOnlyTheUnionOfItsRequests(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFleet(t, 1, "topology.servers_per_rack = 12", `release.size = "200MiB"`, `topology.site_link_rate = "400Mbit"`)
-			c := f.publishWithRequests(listShards)
-			f.waitForServers()
-			maxShare, floors := f.requireOnlyRequestedPieces(c, 0.05), f.measurements[0].Floors
-			t.Logf("%.2f times the transfer of the largest union", floors/maxShare)
-			require.Less(t, floors, 1.25*maxShare+0.05)
+			requireMedians(t, func(seed uint64) []result {
+				f := startFleet(t, seed, "topology.servers_per_rack = 12", `release.size = "200MiB"`, `topology.site_link_rate = "400Mbit"`)
+				c := f.publishWithRequests(listShards)
+				f.waitForServers()
+				return []result{{"floors", f.measurements[0].Floors, 1.25*f.requireOnlyRequestedPieces(c, 0.05) + 0.05}}
+			})
 		})
 	}
 }

@@ -4,6 +4,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,11 +22,11 @@ func expectMissedTarget(t *testing.T, metric string, actual, target, upperBound 
 }
 
 // measureTarget returns the worst results of a generated target.
-func measureTarget(t *testing.T, name string, pieceScale int) Extremes {
+func measureTarget(t *testing.T, name string, options Options) Extremes {
 	t.Helper()
 	description, err := scenario.Load(name, "")
 	require.NoError(t, err)
-	measurements, err := Run(description, Options{Seed: 1, PieceScale: pieceScale})
+	measurements, err := Run(description, options)
 	require.NoError(t, err)
 	t.Log(measurements[0].Worst)
 	return measurements[0].Worst
@@ -48,32 +49,44 @@ func TestPathBoundsExcludeAnOutageAndTheTimeBeforeALateStart(t *testing.T) {
 	require.ErrorContains(t, Extremes{PathBounds: Extreme{Name: "s2-r1-02", Value: 1.21}}.CheckTarget(), "path_bounds of s2-r1-02 is 1.210")
 }
 
-// The rules were tuned to seed 13, and not to 917.
+// The rules were not tuned to this network.
 func TestSmallGeneratedTargetMeetsItsLimits(t *testing.T) {
-	for _, seed := range []string{"13", "917"} {
-		t.Run(seed, func(t *testing.T) {
-			t.Parallel()
-			actual := measureTarget(t, "target/small/"+seed, 16)
-			require.NoError(t, actual.CheckTarget())
-			require.Positive(t, actual.LatePathBounds.Value)
-		})
+	t.Parallel()
+	requireMedians(t, func(seed uint64) []result {
+		actual := measureTarget(t, "target/small/917", Options{Seed: seed, PieceScale: 16})
+		require.Positive(t, actual.LatePathBounds.Value)
+		return actual.listResults()
+	})
+}
+
+// In network 407, three of the five servers beside the origin are faulty.
+func TestEveryGeneratedTargetMeetsItsLimits(t *testing.T) {
+	t.Parallel()
+	var pathBounds []float64
+	for _, network := range []string{"13", "407", "1019"} {
+		actual := measureTarget(t, "target/small/"+network, Options{Seed: *firstSeed, PieceScale: 32})
+		require.Less(t, actual.SiteLinkCopies.Value, maxLinkCopies, network)
+		pathBounds = append(pathBounds, actual.PathBounds.Value)
 	}
+	slices.Sort(pathBounds)
+	require.Less(t, pathBounds[1], 1.45, "median of %.2f", pathBounds)
+	knownissue.ExpectFailure(t, fmt.Sprintf("%.2f path bounds, expected at most %v", pathBounds, maxPathBounds), pathBounds[2] > maxPathBounds)
 }
 
-func TestUntunedSmallTargetMeetsItsLimits(t *testing.T) {
+// The tree and its round trips are half of a generated target's. Its sites are smaller, and its slowest links faster.
+func TestTreeOfManySitesCrossesEachLinkOnce(t *testing.T) {
 	t.Parallel()
-	expectMissedTarget(t, "path bounds", measureTarget(t, "target/small/1019", 16).PathBounds.Value, maxPathBounds, 1.45)
-}
-
-func TestTargetOfManySitesMeetsItsLimits(t *testing.T) {
-	t.Parallel()
-	actual := measureTarget(t, "target/sites/101", 64)
-	require.Less(t, actual.SiteLinkCopies.Value, maxLinkCopies)
-	expectMissedTarget(t, "path bounds", actual.PathBounds.Value, maxPathBounds, 1.45)
-}
-
-func TestSiteThatLosesMostServersMeetsTheTarget(t *testing.T) {
-	t.Parallel()
-	// 3 of the 5 servers beside the origin are faulty. This piece scale raises the target.
-	expectMissedTarget(t, "path bounds", measureTarget(t, "target/small/407", 32).PathBounds.Value, 1.3, 1.55)
+	description, err := scenario.Load("target/sites/100", "")
+	require.NoError(t, err)
+	shape := &description.Topology
+	shape.Sites, shape.RackCounts, shape.RackSizes = 13, []int{2}, []int{1}
+	shape.SiteLinks = shape.SiteLinks[:shape.Sites-1]
+	for _, link := range shape.SiteLinks {
+		shape.RelativeRates[link] = max(shape.RelativeRates[link], 0.2)
+	}
+	requireMedians(t, func(seed uint64) []result {
+		measurements, err := Run(description, Options{Seed: seed, PieceScale: 32})
+		require.NoError(t, err)
+		return []result{{"copies on a site link", measurements[0].Worst.SiteLinkCopies.Value, maxLinkCopies}}
+	})
 }

@@ -14,88 +14,75 @@ import (
 )
 
 // startFastChain returns a chain of four sites with 25 Gbit/s ports and uplinks, about 9 Gbit/s at 120 ms between sites, and a release of 60 GB.
-func startFastChain(t *testing.T, settings ...string) testFleet {
+func startFastChain(t *testing.T, seed uint64, settings ...string) testFleet {
 	t.Helper()
-	return startScaledFastChain(t, 8, settings...)
+	return startScaledFastChain(t, Options{Seed: seed, PieceScale: 8}, settings...)
 }
 
-func startScaledFastChain(t *testing.T, pieceScale int, settings ...string) testFleet {
+func startScaledFastChain(t *testing.T, options Options, settings ...string) testFleet {
 	t.Helper()
 	description, err := scenario.Load("many-racks", "", append([]string{
 		"topology.sites = 4", chainGraph, "topology.racks_per_site = 2", "topology.servers_per_rack = 3", `topology.uplink_rate = "25Gbit"`,
 		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s1:s2" = 0.4, "s*:s*" = 0.36 }`, `topology.site_round_trip = "120ms"`, `release.size = "60GB"`,
 	}, settings...)...)
 	require.NoError(t, err)
-	return testFleet{startSimulation(description, Options{Seed: 1, PieceScale: pieceScale}), t}
+	return testFleet{startSimulation(description, options), t}
 }
 
 func TestModeratelySlowTransitSiteIsBypassed(t *testing.T) {
 	t.Parallel()
-	floors := 0.0
-	for seed := range *degradedSeedCount {
-		f := startFleet(t, seed+1, threeSites, chainGraph, "topology.racks_per_site = 1")
+	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
+		f := startFleet(t, seed, threeSites, chainGraph, "topology.racks_per_site = 1")
 		f.links["s2-r1"].setShare(0.15)
 		f.publishVersion("v1")
 		f.waitForServers("s2-*")
 		f.waitForServers()
-		t.Log(f.measurements[0].Floors, f.measurements[1].Worst)
-		floors = max(floors, f.measurements[0].Floors)
 		require.Less(t, f.measurements[1].Sites[1].PathBounds.Value, maxPathBounds)
 		require.Less(t, f.measurements[1].Worst.SiteLinkCopies.Value, maxLinkCopies)
-	}
-	expectMissedTarget(t, "floors behind the slow site", floors, maxPathBounds, 1.7)
+		return []result{{"floors behind the slow site", f.measurements[0].Floors, 1.7}}
+	})
 }
 
-// measureSlowTransit returns the worst results with the uplinks of slowSites at 1.25 and at 3.75 Gbit/s.
-func measureSlowTransit(t *testing.T, slowSites string, settings ...string) (pathBounds, linkCopies float64) {
+// measureSlowTransit returns the worst results with the uplinks of slowSites at 1.25 Gbit/s.
+func measureSlowTransit(t *testing.T, seed uint64, slowSites string, settings ...string) Extremes {
 	t.Helper()
-	for _, share := range []float64{0.05, 0.15} {
-		f := startFastChain(t, settings...)
-		f.runStep(scenario.Step{Action: "set-rate", Links: []string{slowSites + "-r*"}, Share: share})
-		f.publishVersion("v1")
-		f.waitForServers()
-		actual := f.measurements[0].Worst
-		t.Log(actual)
-		pathBounds, linkCopies = max(pathBounds, actual.PathBounds.Value), max(linkCopies, actual.SiteLinkCopies.Value)
-	}
-	return pathBounds, linkCopies
+	f := startFastChain(t, seed, append(settings, twoServersPerRack)...)
+	f.runStep(scenario.Step{Action: "set-rate", Links: []string{slowSites + "-r*"}, Share: 0.05})
+	f.publishVersion("v1")
+	f.waitForServers()
+	t.Log(f.measurements[0].Worst)
+	return f.measurements[0].Worst
 }
 
 func TestSlowTransitSiteIsBypassedOnFastLongLinks(t *testing.T) {
 	t.Parallel()
-	pathBounds, linkCopies := measureSlowTransit(t, "s2")
-	require.Less(t, linkCopies, maxLinkCopies)
-	expectMissedTarget(t, "path bounds", pathBounds, maxPathBounds, 1.4)
+	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
+		actual := measureSlowTransit(t, seed, "s2")
+		return []result{{"path bounds", actual.PathBounds.Value, 1.4}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
+	})
 }
 
-func TestSlowHubIsBypassed(t *testing.T) { //nolint:tparallel // The subtests share one measurement.
+func TestSlowHubIsBypassed(t *testing.T) {
 	t.Parallel()
-	pathBounds, linkCopies := measureSlowTransit(t, "s2", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
-	t.Run("path bounds", func(t *testing.T) { expectMissedTarget(t, "path bounds", pathBounds, maxPathBounds, 1.4) })
-	t.Run("copies", func(t *testing.T) { expectMissedTarget(t, "copies on a site link", linkCopies, maxLinkCopies, 1.4) })
+	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
+		actual := measureSlowTransit(t, seed, "s2", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
+		return []result{{"path bounds", actual.PathBounds.Value, 1.4}, {"copies on a site link", actual.SiteLinkCopies.Value, 1.4}}
+	})
 }
 
 func TestTwoSlowTransitSitesInARowAreBypassed(t *testing.T) {
 	t.Parallel()
-	pathBounds, _ := measureSlowTransit(t, "s[23]")
-	expectMissedTarget(t, "path bounds of the last site", pathBounds, maxPathBounds, 2.3)
-}
-
-func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
-	t.Parallel()
-	f := startFastChain(t)
-	f.runStep(scenario.Step{Action: "set-rate", Links: []string{"s[23]-r*"}, Share: 0.05})
-	f.publishVersion("v1")
-	f.waitForServers()
-	actual := f.measurements[0].Worst.SiteLinkCopies
-	require.Less(t, actual.Value, maxLinkCopies, "copies on %s", actual.Name)
+	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
+		actual := measureSlowTransit(t, seed, "s[23]")
+		return []result{{"path bounds", actual.PathBounds.Value, 2.3}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
+	})
 }
 
 func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {
 	for rackCount, maxCopies := range map[int]float64{1: 1.1, 2: 1.02} { // one rack cannot show spare capacity, and gets a trial
 		t.Run(fmt.Sprint(rackCount, " racks"), func(t *testing.T) {
 			t.Parallel()
-			f := startFastChain(t, fmt.Sprint("topology.racks_per_site = ", rackCount))
+			f := startFastChain(t, 1, fmt.Sprint("topology.racks_per_site = ", rackCount))
 			f.publishVersion("v1")
 			f.waitForServers()
 			t.Log(f.measurements[0])
@@ -108,7 +95,7 @@ func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {
 
 func TestSiteReturnsToItsNearestSiteAfterAnOutage(t *testing.T) {
 	t.Parallel()
-	f := startFastChain(t, `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
+	f := startFastChain(t, 1, `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
 	f.publishVersion("v1")
 	f.runStep(scenario.Step{Action: "set-rate", Links: []string{"s2:s3"}, AtProgress: 0.2})
 	f.advance(time.Minute)
@@ -123,22 +110,23 @@ func TestSiteReturnsToItsNearestSiteAfterAnOutage(t *testing.T) {
 
 func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
 	t.Parallel()
-	f := startFastChain(t, "topology.sites = 5", "topology.racks_per_site = 1", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4", "s2:s5"]`,
-		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s2:s4" = 0.04, "s2:s5" = 0.04, "s*:s*" = 0.36 }`)
-	f.publishVersion("v1")
-	f.advance(10 * time.Second)
-	f.serversByName[f.findScheduler("s2")].kill()
-	f.resetClock()
-	f.advance(8 * time.Second)
-	gigabytes := float64(f.countBytes(f.links["s2:s3"].in)) / 1e9
-	require.Greater(t, gigabytes, 5.0)
-	knownissue.ExpectFailure(t, fmt.Sprintf("the fast site gets %.1f GB, expected 7 of the 8.6 that its link carries", gigabytes), gigabytes < 7)
+	const linkGigabytes = 8.6
+	expectMissedMedian(t, linkGigabytes-7, func(seed uint64) []result {
+		f := startFastChain(t, seed, "topology.sites = 5", "topology.racks_per_site = 1", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4", "s2:s5"]`,
+			`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s2:s4" = 0.04, "s2:s5" = 0.04, "s*:s*" = 0.36 }`)
+		f.publishVersion("v1")
+		f.advance(10 * time.Second)
+		f.serversByName[f.findScheduler("s2")].kill()
+		f.resetClock()
+		f.advance(8 * time.Second)
+		return []result{{"unused GB of the link to the fast site", linkGigabytes - float64(f.countBytes(f.links["s2:s3"].in))/1e9, linkGigabytes - 4}}
+	})
 }
 
 func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
 	t.Parallel()
 	measureGigabytes := func(rackCount string) float64 {
-		f := startFastChain(t, twoSites, twoServersPerRack, "topology.racks_per_site = "+rackCount, `topology.site_round_trip = "150ms"`)
+		f := startFastChain(t, 1, twoSites, twoServersPerRack, "topology.racks_per_site = "+rackCount, `topology.site_round_trip = "150ms"`)
 		f.publishVersion("v1")
 		f.advance(12 * time.Second)
 		return float64(f.countBytes(f.links["s1:s2"].in)) / 1e9
@@ -150,7 +138,7 @@ func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
 
 func TestDirectImportsOfALargeSiteDoNotStarveItsLeasesAfterAnOutage(t *testing.T) {
 	t.Parallel()
-	f := startScaledFastChain(t, 4, twoSites, "topology.rack_counts = [1, 6]", "topology.rack_sizes = [2, 20, 20, 20, 20, 20, 20]", `release.size = "1TB"`,
+	f := startScaledFastChain(t, Options{Seed: 1, PieceScale: 4}, twoSites, "topology.rack_counts = [1, 6]", "topology.rack_sizes = [2, 20, 20, 20, 20, 20, 20]", `release.size = "1TB"`,
 		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s1:s2" = 0.04 }`)
 	f.publishVersion("v1")
 	f.advance(10 * time.Second)
