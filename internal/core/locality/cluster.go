@@ -8,6 +8,7 @@ type cluster struct {
 	site  string // the label of most of them, unless correctSites has replaced it
 	// isOutlier is set for a sole node that is slow to reach from the rest of its segment, which its own port may cause.
 	isOutlier bool
+	home      *cluster // of an outlier, if a load has excluded the other clusters of its label
 	// isRack is set if the nodes reach each other far faster than another part of their site.
 	isRack bool
 }
@@ -27,8 +28,9 @@ func (p *planner) findClusters(segments [][]*node, labels labelSizes) (clusters 
 			sets = p.splitSegment(segment, isFlat, labels)
 		}
 		for _, set := range sets {
-			clusters = append(clusters, &cluster{nodes: set, site: findSite(set), isOutlier: len(set) == 1 && len(sets) > 1})
+			clusters = append(clusters, &cluster{nodes: set, site: findSite(set), isOutlier: isSole(set) && len(sets) > 1})
 		}
+		p.locateOutliers(clusters[len(clusters)-len(sets):])
 	}
 	if !p.isAwaiting {
 		correctSites(clusters)
@@ -45,19 +47,7 @@ func (p *planner) confirmRacks(siblings []*cluster) {
 		if _, largestCount := findPlurality(current.nodes, getLabel); largestCount == len(current.nodes) || len(siblings) == 1 {
 			continue
 		}
-		next, outside := siblings[(index+1)%len(siblings)], Train{}
-		visitPathsBetween([][]*node{current.nodes, next.nodes}, func(_ *node, known edge) {
-			if known.BytesPerSecond > outside.BytesPerSecond {
-				outside = known.Train
-			}
-		})
-		if outside.BytesPerSecond == 0 {
-			p.requestBetween(current.nodes, next.nodes, 1, true)
-		}
-		p.repeatTrains([][]*node{current.nodes, next.nodes})
-		current.isRack = outside.BytesPerSecond > 0 && minRateRatio*outside.BytesPerSecond <= measureScale(listSingletons(current.nodes)).topRate
-		if !current.isRack && outside.BytesPerSecond > 0 { // Its hosts may have been busy.
-			p.repeatTrains(listSingletons(current.nodes[:min(len(current.nodes), maxPairCount)]))
-		}
+		next := siblings[(index+1)%len(siblings)]
+		current.isRack = p.proveBottleneck(current.nodes, next.nodes, minRateRatio)
 	}
 }

@@ -28,14 +28,19 @@ func (p *planner) findSiteLinks(racks []*rack, nodes []*node) topology.SiteLinkS
 	}
 	sites := slices.Sorted(maps.Keys(probers))
 	var links []topology.SiteLink
+	hasShortPath := false
 	for index, a := range sites {
 		for _, b := range sites[:index] {
 			p.requestProbe(probers[a], probers[b], false)
 			p.repeatProbe(probers[a], probers[b], false)
+			hasShortPath = hasShortPath || p.getPath(probers[a], probers[b]).RoundTrip < minTellingRoundTrip
 			if !slices.ContainsFunc(sites, func(transit string) bool { return p.isTransit(probers[a], probers[transit], probers[b]) }) {
 				links = append(links, topology.SiteLink{A: a, B: b})
 			}
 		}
+	}
+	if hasShortPath && !p.isAwaiting && hasHiddenBottleneck(racks) {
+		links = p.dropLinksByQueueDelay(links, racks)
 	}
 	if set := topology.NewSiteLinkSet(links); 2*len(links) < len(sites)*(len(sites)-1) && set.Validate() == nil {
 		return set

@@ -1,6 +1,7 @@
 package locality
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 const (
 	portRate   = 1e9
 	uplinkRate = 1e8
+	queueDelay = 20 * time.Millisecond
 )
 
 // A host is a member with its real position.
@@ -25,6 +27,7 @@ type host struct {
 
 	site, pod, rack int
 	portRate        float64
+	ingressRate     float64 // of its port, if lower than portRate
 	isDown          bool
 }
 
@@ -35,7 +38,9 @@ type mockNetwork struct {
 	hidesRouters  bool
 	siteRoundTrip time.Duration
 	uplinkRate    float64
-	roundDuration time.Duration
+	// The rates of a pod's link to the spine, and of a site link. Zero is unlimited.
+	spineRate, siteLinkRate float64
+	roundDuration           time.Duration
 	// distortResult, if not nil, adds noise to a result.
 	distortResult func(*Result)
 
@@ -44,6 +49,7 @@ type mockNetwork struct {
 	siteLinks                    topology.SiteLinkSet
 	roundCount, probeCount       int
 	trainCount, uplinkTrainCount int
+	flowCount                    int
 }
 
 // newNetwork returns correctly labeled hosts called sS-pP-rR-H, with consecutive addresses.
@@ -80,14 +86,79 @@ func (n *mockNetwork) shuffleAddresses(random *rand.Rand) {
 	random.Shuffle(len(n.hosts), func(a, b int) { n.hosts[a].Address, n.hosts[b].Address = n.hosts[b].Address, n.hosts[a].Address })
 }
 
-func (n *mockNetwork) runProbe(from, to *host, hasTrain bool) Result {
+// A mockLink is one direction of a port, an uplink, a spine link or a site link.
+type mockLink struct {
+	name string
+	rate float64
+}
+
+func (n *mockNetwork) listLinks(from, to *host) []mockLink {
+	links := []mockLink{{"out of " + from.Name, from.portRate}}
+	addLink := func(isCrossed bool, rate float64, name ...any) {
+		if isCrossed && rate > 0 {
+			links = append(links, mockLink{fmt.Sprintln(name...), rate})
+		}
+	}
+	leavesPod := from.site != to.site || from.pod != to.pod
+	addLink(leavesPod || from.rack != to.rack, n.uplinkRate, "out of", from.site, from.pod, from.rack)
+	addLink(leavesPod, n.spineRate, "out of", from.site, from.pod)
+	for site := from.site; site != to.site; {
+		next := to.site
+		if n.isChain {
+			next = site + cmp.Compare(to.site, site)
+		}
+		addLink(true, n.siteLinkRate, site, "to", next)
+		site = next
+	}
+	addLink(leavesPod, n.spineRate, "into", to.site, to.pod)
+	addLink(leavesPod || from.rack != to.rack, n.uplinkRate, "into", to.site, to.pod, to.rack)
+	return append(links, mockLink{"into " + to.Name, cmp.Or(to.ingressRate, to.portRate)})
+}
+
+// findQueues returns the first of the tightest links of each of routes, under max-min fair sharing.
+func findQueues(routes [][]mockLink) map[mockLink]bool {
+	hasQueue, usedRates := map[mockLink]bool{}, map[mockLink]float64{}
+	for len(routes) > 0 {
+		links, flowCounts := slices.Concat(routes...), map[mockLink]float64{}
+		for _, current := range links {
+			flowCounts[current]++
+		}
+		getShare := func(current mockLink) float64 { return (current.rate - usedRates[current]) / flowCounts[current] }
+		tightest := slices.MinFunc(links, func(a, b mockLink) int { return cmp.Compare(getShare(a), getShare(b)) })
+		share := getShare(tightest)
+		hasQueue[tightest] = true
+		routes = slices.DeleteFunc(routes, func(route []mockLink) bool {
+			for _, current := range route {
+				usedRates[current] += share * float64(countIf(slices.Contains(route, tightest)))
+			}
+			return slices.Contains(route, tightest)
+		})
+	}
+	return hasQueue
+}
+
+func (n *mockNetwork) runStep(probes []Probe, byName map[string]*host) (results []Result) {
+	var routes [][]mockLink
+	for _, probe := range probes {
+		if from, to := byName[probe.From.Name], byName[probe.To.Name]; probe.Kind == KindFlow && !from.isDown && !to.isDown {
+			routes, n.flowCount = append(routes, n.listLinks(from, to)), n.flowCount+1
+		}
+	}
+	hasQueue := findQueues(routes)
+	for _, probe := range probes {
+		results = append(results, n.runProbe(byName[probe.From.Name], byName[probe.To.Name], probe.Kind, hasQueue))
+	}
+	return results
+}
+
+func (n *mockNetwork) runProbe(from, to *host, kind Kind, hasQueue map[mockLink]bool) Result {
 	if from.isDown {
 		return Result{Outcome: OutcomeUnreachable}
 	}
 	if to.isDown {
 		return Result{Outcome: OutcomePathFailed}
 	}
-	result, rate := Result{RoundTrip: 100 * time.Microsecond}, min(from.portRate, to.portRate)
+	result := Result{RoundTrip: 100 * time.Microsecond}
 	switch linkCount := 1; {
 	case from.site != to.site:
 		if n.isChain {
@@ -99,13 +170,16 @@ func (n *mockNetwork) runProbe(from, to *host, hasTrain bool) Result {
 	case from.rack != to.rack:
 		result.HopCount = 3
 	}
-	if n.probeCount++; result.HopCount > 0 {
-		rate = min(rate, n.uplinkRate)
-	}
-	if hasTrain {
-		result.Train = Train{BytesPerSecond: rate, IsSaturated: true}
+	if n.probeCount++; kind == KindTrain {
+		tightest := slices.MinFunc(n.listLinks(from, to), func(a, b mockLink) int { return cmp.Compare(a.rate, b.rate) })
+		result.Train = Train{BytesPerSecond: tightest.rate, IsSaturated: true}
 		n.trainCount++
 		n.uplinkTrainCount += min(result.HopCount, 1)
+	}
+	if len(hasQueue) > 0 {
+		for _, current := range slices.Concat(n.listLinks(from, to), n.listLinks(to, from)) {
+			result.RoundTrip += queueDelay * time.Duration(countIf(hasQueue[current]))
+		}
 	}
 	if n.hidesRouters {
 		result.HopCount = 0
@@ -136,13 +210,20 @@ func (n *mockNetwork) runSurvey(tb testing.TB, duration time.Duration) {
 		if plan.Locations != nil {
 			n.siteLinks = plan.SiteLinks
 		}
-		for _, probe := range plan.Probes {
-			n.survey.AddResult(n.now, probe, n.runProbe(byName[probe.From.Name], byName[probe.To.Name], probe.HasTrain))
+		for _, trial := range plan.Trials {
+			var attempt Attempt
+			for _, step := range trial.Steps {
+				attempt = append(attempt, n.runStep(step, byName))
+			}
+			n.survey.AddAttempt(n.now, trial, attempt)
+		}
+		for index, result := range n.runStep(plan.Probes, byName) {
+			n.survey.AddResult(n.now, plan.Probes[index], result)
 		}
 		if n.now = n.now.Add(n.roundDuration); plan.Locations != nil && n.now.After(end) {
 			return
 		}
-		if len(plan.Probes) == 0 {
+		if !plan.HasWork() {
 			if plan.DueAt.IsZero() || plan.DueAt.After(end) {
 				return
 			}

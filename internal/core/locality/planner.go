@@ -30,23 +30,32 @@ type edge struct {
 type planner struct {
 	*Survey
 
-	now        time.Time
-	plan       Plan
-	requested  map[pair]bool
-	isAwaiting bool // a step lacks a first result
+	now       time.Time
+	plan      Plan
+	requested map[pair]bool
+	// usedTrials are those whose results the plan has read, and requestedTrials those that it has.
+	usedTrials, requestedTrials map[trialKey]bool
+	isAwaiting                  bool // a step lacks a first result
 	// allowsRetries permits the probes that have failed before. hasDueRetry is set if one was omitted.
 	allowsRetries, hasDueRetry bool
 }
 
 // Plan returns what to measure next, and what the results so far show. It forgets the members that fleet lacks.
 func (s *Survey) Plan(now time.Time, fleet *topology.Fleet) Plan {
-	p := &planner{Survey: s, now: now, requested: map[pair]bool{}}
-	plan := p.buildPlan(fleet)
-	// A retry may take a whole timeout, so no result waits for one.
-	if p.hasDueRetry && plan.Locations != nil {
-		retries := (&planner{Survey: s, now: now, requested: map[pair]bool{}, allowsRetries: true}).buildPlan(fleet)
-		plan.Probes = retries.Probes
+	usedTrials := map[trialKey]bool{}
+	newPlanner := func(allowsRetries bool) *planner {
+		return &planner{Survey: s, now: now, requested: map[pair]bool{}, usedTrials: usedTrials, requestedTrials: map[trialKey]bool{}, allowsRetries: allowsRetries}
 	}
+	p := newPlanner(false)
+	plan := p.buildPlan(fleet)
+	if plan.Locations == nil {
+		return plan
+	}
+	if p.hasDueRetry { // A retry may take a whole timeout, so no result waits for one.
+		retries := newPlanner(true).buildPlan(fleet)
+		plan.Probes, plan.Trials = retries.Probes, retries.Trials
+	}
+	maps.DeleteFunc(s.trials, func(key trialKey, _ *trialHistory) bool { return !usedTrials[key] })
 	return plan
 }
 
@@ -63,7 +72,7 @@ func (p *planner) buildPlan(fleet *topology.Fleet) Plan {
 	}
 	racks := buildRacks(clusters, labels)
 	p.findPods(racks, labels)
-	if len(fleet.ListSiteLinks()) == 0 {
+	if len(fleet.ListSiteLinks()) == 0 && !p.isAwaiting {
 		p.plan.SiteLinks = p.findSiteLinks(racks, nodes)
 	}
 	if !p.isAwaiting {
@@ -156,11 +165,15 @@ func (p *planner) addProbe(from, to *node, hasTrain bool) bool {
 		return false
 	}
 	if key := newPair(from.Member, to.Member); !p.requested[key] {
-		p.requested[key], p.plan.Probes = true, append(p.plan.Probes, Probe{From: from.Member, To: to.Member, HasTrain: hasTrain})
+		kind := KindHops
 		if hasTrain {
-			from.trainCount++
-			to.trainCount++
+			kind, from.trainCount, to.trainCount = KindTrain, from.trainCount+1, to.trainCount+1
 		}
+		p.requested[key], p.plan.Probes = true, append(p.plan.Probes, newProbe(kind, from, to))
 	}
 	return true
+}
+
+func newProbe(kind Kind, from, to *node) Probe {
+	return Probe{From: from.Member, To: to.Member, Kind: kind}
 }

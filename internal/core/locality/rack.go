@@ -24,7 +24,7 @@ type rack struct {
 	topology.Location // without a measured pod
 
 	nodes   []*node
-	cluster *cluster // of its first node
+	cluster *cluster // the largest of its nodes'
 	pod     string   // measured, or ""
 }
 
@@ -67,7 +67,8 @@ func buildRacks(clusters []*cluster, labels labelSizes) (racks []*rack) {
 		joinSoleNodes(siblings, labels)
 	}
 	for _, joined := range groupBy(parts, func(current *part) any { return current.rack }) {
-		added := &rack{Location: topology.Location{Site: joined[0].site}, cluster: joined[0].cluster}
+		largest := slices.MaxFunc(joined, func(a, b *part) int { return cmp.Compare(len(a.cluster.nodes), len(b.cluster.nodes)) })
+		added := &rack{Location: topology.Location{Site: joined[0].site}, cluster: largest.cluster}
 		for _, current := range joined {
 			added.nodes = append(added.nodes, current.nodes...)
 		}
@@ -96,7 +97,9 @@ func joinSoleNodes(siblings []*part, labels labelSizes) {
 	})
 	hasMainPart := len(largest.cluster.nodes) > 1 && largest.site == label.Site && 2*len(largest.nodes) > labels[label]-len(sole)
 	for _, current := range sole {
-		switch {
+		switch homeIndex := slices.IndexFunc(siblings, func(other *part) bool { return other.cluster == current.cluster.home }); {
+		case homeIndex >= 0 && siblings[homeIndex].site == label.Site && len(siblings) > len(sole)+1:
+			current.rack = siblings[homeIndex].rack
 		case current.cluster.isOutlier && hasMainPart:
 			current.rack = largest.rack // Its port is slow.
 		case current.cluster.isOutlier || 2*len(sole) > labels[label]:

@@ -12,7 +12,7 @@ const (
 	minRateRatio = 3
 	// minNearRatio is how many times as fast as the far paths a near one is.
 	minNearRatio = 2
-	// splitPathCount is how many far paths split a label.
+	// splitPathCount is how many far paths end the search for a near one between two parts of a label.
 	splitPathCount = 3
 )
 
@@ -49,7 +49,10 @@ func (p *planner) splitSegment(segment []*node, isFlat bool, labels labelSizes) 
 			}
 		}}, searchWidths)
 	}
-	return dissolveSlowSets(sets, scale)
+	if p.isAwaiting {
+		return sets
+	}
+	return p.dissolveUnprovenSets(dissolveSlowSets(sets, scale), labels)
 }
 
 // dissolveSlowSets makes sole nodes of each slow set that is not far faster inside than outward, such as two servers with slow ports.
@@ -84,12 +87,6 @@ func isSole(set []*node) bool { return len(set) == 1 }
 // It returns how many of them have several nodes.
 func (p *planner) searchSite(sets [][]*node, scale rateScale, labels labelSizes) int {
 	probeCount, shared := len(p.plan.Probes), slices.DeleteFunc(slices.Clone(sets), isSole)
-	// A busy host or port causes a far path too, so a label is split only by paths that were slow twice.
-	visitPathsBetween(shared, func(from *node, known edge) {
-		if from.Location == known.peer.Location && known.BytesPerSecond > 0 && known.sampleCount == 1 {
-			p.isAwaiting = p.addProbe(from, known.peer, true) || p.isAwaiting
-		}
-	})
 	rules := search{judgePath: scale.judgePath, hasTrains: true, countFarPaths: func(a, b []*node) int {
 		if !isSole(a) && !isSole(b) && sharesLabel(a, b) {
 			return splitPathCount
@@ -97,9 +94,7 @@ func (p *planner) searchSite(sets [][]*node, scale rateScale, labels labelSizes)
 		return countIf(!labels.areWholeRacks(a, b))
 	}}
 	// Slow ports cut a chain into many sets, which join before any is compared with the sole nodes.
-	if len(p.plan.Probes) == probeCount {
-		p.partitionNodes(shared, rules, searchWidths[:1])
-	}
+	p.partitionNodes(shared, rules, searchWidths[:1])
 	switch {
 	case len(p.plan.Probes) > probeCount:
 	case len(shared) > 1:

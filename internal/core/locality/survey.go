@@ -11,7 +11,8 @@
 //  5. Two sites are not linked if their path is that through a third site (link.go).
 //
 // Steps 1, 2 and 4 are one search (partition.go), with a bounded number of probes for each member.
-// A label stands wherever the evidence is missing or unclear.
+// A slow path alone overrides no label. That takes routers, or a trial with controls (trial.go): the same hosts are fast
+// in between (bottleneck.go), or the path's delay responds to a load on other hosts (load.go). A label stands wherever the evidence is unclear.
 //
 // A Survey does no I/O, reads no clock and iterates in a defined order. It is not safe for concurrent use.
 package locality
@@ -36,8 +37,19 @@ var repeatDelays = []time.Duration{2 * time.Second, 10 * time.Second, 2 * time.M
 // A Probe asks the member From to measure its path to To.
 type Probe struct {
 	From, To topology.Member
-	HasTrain bool // a short burst also measures the rate
+	Kind     Kind
 }
+
+// Kind is what a Probe does.
+type Kind uint8
+
+// The values of Kind.
+const (
+	KindHops  Kind = iota // measures the hop count and the round trip
+	KindTrain             // a short burst also measures the rate
+	KindFlow              // fills the path while the pings of its step run
+	KindPing              // measures the round trip, queues included
+)
 
 // Outcome is how a Probe has ended.
 type Outcome uint8
@@ -84,6 +96,7 @@ type path struct {
 	Result
 	backoff
 
+	sender      string // of the train
 	sampleCount int
 	measuredAt  time.Time
 }
@@ -105,11 +118,12 @@ func (b *backoff) recordFailure(now time.Time) {
 type Survey struct {
 	paths       map[pair]*path
 	unreachable map[endpoint]backoff
+	trials      map[trialKey]*trialHistory
 }
 
 // NewSurvey returns a Survey without results.
 func NewSurvey() *Survey {
-	return &Survey{paths: map[pair]*path{}, unreachable: map[endpoint]backoff{}}
+	return &Survey{paths: map[pair]*path{}, unreachable: map[endpoint]backoff{}, trials: map[trialKey]*trialHistory{}}
 }
 
 // AddResult records the result of probe.
@@ -121,7 +135,9 @@ func (s *Survey) AddResult(now time.Time, probe Probe, result Result) {
 		s.unreachable[from] = state
 		return
 	}
-	delete(s.unreachable, from)
+	if delete(s.unreachable, from); probe.Kind > KindTrain { // The load distorts its result.
+		return
+	}
 	known := cmp.Or(s.paths[key], &path{})
 	s.paths[key] = known
 	if result.Outcome == OutcomePathFailed {
@@ -131,19 +147,21 @@ func (s *Survey) AddResult(now time.Time, probe Probe, result Result) {
 	if known.sampleCount > 0 {
 		result.RoundTrip = min(result.RoundTrip, known.RoundTrip)
 	}
-	if probe.HasTrain && known.BytesPerSecond == 0 {
+	if probe.Kind == KindTrain && known.BytesPerSecond == 0 {
 		known.sampleCount = 0
 	}
+	sender := from.name
 	if result.BytesPerSecond < known.BytesPerSecond {
-		result.Train = known.Train
+		result.Train, sender = known.Train, known.sender
 	}
-	*known = path{Result: result, sampleCount: known.sampleCount + 1, measuredAt: now}
+	*known = path{Result: result, sender: sender, sampleCount: known.sampleCount + 1, measuredAt: now}
 }
 
 // Plan is the next step of a survey.
 type Plan struct {
-	// Probes are due now. Their results change the next Plan.
+	// Probes and Trials are due now. Their results change the next Plan.
 	Probes []Probe
+	Trials []Trial
 	// Locations holds the location of each measured member, by name: zero if that is its label.
 	// It is nil until the first results of all steps are known.
 	Locations map[string]topology.Location
@@ -152,3 +170,6 @@ type Plan struct {
 	// DueAt is when a further probe becomes due, or zero.
 	DueAt time.Time
 }
+
+// HasWork reports whether a probe or a trial is due now.
+func (p Plan) HasWork() bool { return len(p.Probes)+len(p.Trials) > 0 }

@@ -183,7 +183,7 @@ func (n *node) createComponents() (err error) {
 		HasRelease: func(digest manifest.Digest) bool { return n.role.hasRelease(digest) },
 	})
 	n.survey = survey.New(survey.Config{
-		Self: config.Self, StateDirectory: n.store.GetStateDirectory(), Dialer: n.dialer, TrustsLabels: config.TrustsLabels, Logger: config.Logger,
+		Self: config.Self, StateDirectory: n.store.GetStateDirectory(), Dialer: n.peerDialer, TrustsLabels: config.TrustsLabels, Logger: config.Logger,
 		GetFleet: func() *topology.Fleet { return n.peers.getFleet() }, IsPaused: n.isPaused,
 		OnPlacement: func(placement topology.Placement) { n.session.SetMeasured(placement) },
 	})

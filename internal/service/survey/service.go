@@ -19,6 +19,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/core/locality"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/survey/surveypb"
@@ -81,7 +82,7 @@ func New(config Config) *Service {
 // Register makes the node answer a surveyor and the probes of its peers.
 func (s *Service) Register(server *transport.Server, routes *http.ServeMux) {
 	server.HandleStream(probeProtocol, serveProbe)
-	routes.Handle("POST "+probePath, transport.NewHandler(maxMessageSize, s.handleProbe))
+	routes.Handle("POST "+probePath, transport.NewHandler(maxMessageSize, s.handleProbes))
 	routes.Handle("POST "+placementPath, transport.NewHandler(maxMessageSize, s.handlePlacement))
 }
 
@@ -99,23 +100,36 @@ func (s *Service) getPlacementPath() string {
 	return filepath.Join(s.config.StateDirectory, placementFileName)
 }
 
-// handleProbe dials only an address of the node's own membership.
-func (s *Service) handleProbe(ctx context.Context, request *surveypb.ProbeRequest) (*surveypb.ProbeResponse, error) {
+func (s *Service) handleProbes(ctx context.Context, request *surveypb.ProbeRequest) (*surveypb.ProbeResponse, error) {
 	if request.GetRecipient() != s.config.Self.Name {
 		return nil, transport.NewStatusError(http.StatusConflict, "recipient is %.255q, expected %q", request.GetRecipient(), s.config.Self.Name)
 	}
-	peer, isMember := s.config.GetFleet().FindMember(request.GetPeer())
+	if len(request.GetProbes()) > locality.MaxPingCount {
+		return nil, transport.NewStatusError(http.StatusBadRequest, "%d probes exceed the limit of %d", len(request.GetProbes()), locality.MaxPingCount)
+	}
+	response := &surveypb.ProbeResponse{Results: make([]*surveypb.Result, len(request.GetProbes()))}
+	var probes sync.WaitGroup
+	for index, probe := range request.GetProbes() {
+		probes.Go(func() { response.Results[index] = s.runProbe(ctx, probe) })
+	}
+	probes.Wait()
+	return response, nil
+}
+
+// runProbe dials only an address of the node's own membership.
+func (s *Service) runProbe(ctx context.Context, probe *surveypb.Probe) *surveypb.Result {
+	peer, isMember := s.config.GetFleet().FindMember(probe.GetPeer())
 	if !isMember {
-		return &surveypb.ProbeResponse{Failure: "the peer is not in the node's membership"}, nil
+		return &surveypb.Result{Failure: "the peer is not in the node's membership"}
 	}
-	result, err := measurePath(ctx, s.config.Dialer, peer.Address, request.GetHasTrain())
+	result, err := measurePath(ctx, s.config.Dialer, peer.Address, locality.Kind(probe.GetKind()))
 	if err != nil {
-		return &surveypb.ProbeResponse{Failure: err.Error()}, nil //nolint:nilerr // The surveyor tells a failed path from a failed node.
+		return &surveypb.Result{Failure: err.Error()}
 	}
-	return &surveypb.ProbeResponse{
+	return &surveypb.Result{
 		HopCount: uint32(result.HopCount), RoundTripMicroseconds: uint64(result.RoundTrip.Microseconds()),
 		BytesPerSecond: uint64(result.BytesPerSecond), IsSaturated: result.IsSaturated,
-	}, nil
+	}
 }
 
 // handlePlacement applies a placement before it stores it, since the disk may hang and a lost one is sent again.

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -73,10 +74,16 @@ func (f *testFleet) startService(t *testing.T, self topology.Member) *Service {
 func TestProbeMeasuresAPathWithoutRouters(t *testing.T) {
 	f := newTestFleet(t)
 	from, to := f.startService(t, topology.Member{Name: "a"}), f.startService(t, topology.Member{Name: "b"})
-	actual := (&surveyor{Service: to}).runProbe(t.Context(), locality.Probe{From: from.config.Self, To: to.config.Self, HasTrain: true})
-	require.Equal(t, locality.OutcomeMeasured, actual.Outcome)
-	require.Zero(t, actual.HopCount)
-	require.Positive(t, actual.BytesPerSecond)
+	var step []locality.Probe
+	for _, kind := range []locality.Kind{locality.KindTrain, locality.KindHops, locality.KindFlow, locality.KindPing} {
+		step = append(step, locality.Probe{From: from.config.Self, To: to.config.Self, Kind: kind})
+	}
+	results := (&surveyor{Service: to}).runStep(t.Context(), step)
+	for index, actual := range results {
+		require.Equal(t, locality.OutcomeMeasured, actual.Outcome)
+		require.Zero(t, actual.HopCount)
+		require.Equal(t, step[index].Kind == locality.KindTrain, actual.BytesPerSecond > 0)
+	}
 }
 
 func TestAcceptorReportsTheReceivedTTL(t *testing.T) {
@@ -88,10 +95,13 @@ func TestAcceptorReportsTheReceivedTTL(t *testing.T) {
 			conn, err := service.config.Dialer.DialStream(t.Context(), service.config.Self.Address, probeProtocol)
 			require.NoError(t, err)
 			defer conn.Close()
-			actual, err := conn.ReadByte()
+			var peerTTLs [2]byte
+			_, err = io.ReadFull(conn, peerTTLs[:])
 			require.NoError(t, err)
-			require.Greater(t, actual, byte(1))
-			require.Equal(t, readSentTTL(conn), int(actual))
+			ownTTLs := readTTLs(conn)
+			require.Greater(t, peerTTLs[0], byte(1))
+			require.Equal(t, ownTTLs[1], peerTTLs[0])
+			require.Equal(t, byte(1), ownTTLs[0], "the end that has sent the SYN must show none")
 		})
 	}
 }
@@ -100,8 +110,8 @@ func TestProbeTellsAFailedPathFromAFailedNode(t *testing.T) {
 	service := newTestFleet(t).startService(t, topology.Member{Name: "a"})
 	state, self := &surveyor{Service: service}, service.config.Self
 	unlisted := topology.Member{Name: "unlisted", Address: self.Address}
-	require.Equal(t, locality.OutcomePathFailed, state.runProbe(t.Context(), locality.Probe{From: self, To: unlisted}).Outcome)
-	require.Equal(t, locality.OutcomeUnreachable, state.runProbe(t.Context(), locality.Probe{From: unlisted, To: self}).Outcome)
+	actual := state.runStep(t.Context(), []locality.Probe{{From: self, To: unlisted}, {From: unlisted, To: self}})
+	require.Equal(t, []locality.Result{{Outcome: locality.OutcomePathFailed}, {Outcome: locality.OutcomeUnreachable}}, actual)
 }
 
 func TestPlacementOutlastsARestartWithTheSameLabels(t *testing.T) {

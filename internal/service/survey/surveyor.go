@@ -4,11 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/locality"
@@ -30,8 +28,7 @@ const (
 	// callTimeout bounds a call to a member, which may run a probe.
 	callTimeout = probeTimeout + time.Second
 
-	maxCallCount  = 256
-	maxTrainCount = 16
+	maxCallCount = 256
 	// maxPooledMemberCount is the largest fleet to which the surveyor keeps idle connections between rounds.
 	maxPooledMemberCount = 256
 
@@ -113,10 +110,10 @@ func (s *surveyor) runRounds(ctx context.Context) time.Time {
 		if s.config.IsPaused() {
 			return time.Now()
 		}
-		if len(plan.Probes) == 0 {
+		if !plan.HasWork() {
 			return selectEarlier(dueAt, plan.DueAt)
 		}
-		s.runProbes(ctx, plan.Probes)
+		s.runRound(ctx, plan)
 		if plan.Locations != nil {
 			return time.Now()
 		}
@@ -141,60 +138,6 @@ func selectEarlier(dueAt, other time.Time) time.Time {
 		return other
 	}
 	return dueAt
-}
-
-// runProbes lets each member take part in one train at a time, since two would share its port.
-func (s *surveyor) runProbes(ctx context.Context, probes []locality.Probe) {
-	startedAt, results := time.Now(), make([]locality.Result, len(probes))
-	ports, trainSlots := map[string]*sync.Mutex{}, semaphore.NewWeighted(maxTrainCount)
-	for _, probe := range probes {
-		ports[probe.From.Name], ports[probe.To.Name] = new(sync.Mutex), new(sync.Mutex)
-	}
-	var calls errgroup.Group
-	calls.SetLimit(maxCallCount)
-	// Consecutive probes of a chain share a member, so every second one starts first.
-	for parity := range 2 {
-		for index := parity; index < len(probes); index += 2 {
-			probe := probes[index]
-			calls.Go(func() error {
-				if probe.HasTrain {
-					for _, name := range []string{min(probe.From.Name, probe.To.Name), max(probe.From.Name, probe.To.Name)} {
-						ports[name].Lock()
-						defer ports[name].Unlock()
-					}
-					if err := trainSlots.Acquire(ctx, 1); err != nil {
-						return err
-					}
-					defer trainSlots.Release(1)
-				}
-				results[index] = s.runProbe(ctx, probe)
-				return nil
-			})
-		}
-	}
-	if calls.Wait() != nil {
-		return
-	}
-	for index, probe := range probes {
-		s.survey.AddResult(time.Now(), probe, results[index])
-	}
-	s.config.Logger.Debug("survey round finished", "probe_count", len(probes), "duration", time.Since(startedAt))
-}
-
-func (s *surveyor) runProbe(ctx context.Context, probe locality.Probe) locality.Result {
-	var response surveypb.ProbeResponse
-	err := s.callMember(ctx, probe.From, probePath, &surveypb.ProbeRequest{Recipient: probe.From.Name, Peer: probe.To.Name, HasTrain: probe.HasTrain}, &response)
-	s.config.Logger.Debug("probe finished", "from", probe.From.Name, "to", probe.To.Name, "response", &response, "error", err)
-	switch {
-	case err != nil:
-		return locality.Result{Outcome: locality.OutcomeUnreachable}
-	case response.GetFailure() != "" || (probe.HasTrain && response.GetBytesPerSecond() == 0):
-		return locality.Result{Outcome: locality.OutcomePathFailed}
-	}
-	return locality.Result{
-		HopCount: int(response.GetHopCount()), RoundTrip: time.Duration(response.GetRoundTripMicroseconds()) * time.Microsecond,
-		Train: locality.Train{BytesPerSecond: float64(response.GetBytesPerSecond()), IsSaturated: response.GetIsSaturated()},
-	}
 }
 
 // sendPlacements sends the placements that the membership lacks, and returns when to check them, or zero.

@@ -163,12 +163,12 @@ type socketResult struct {
 
 // dialStream is Dialer.DialStream. A failed direct dial returns at once unless the peer is known to reject
 // dials and to dial back, since callers detect an exited process by that failure. The next dial then uses the result.
-func (b *DialBack) dialStream(ctx context.Context, address, protocol string) (*Conn, error) {
+func (b *DialBack) dialStream(ctx context.Context, dialer *Dialer, address, protocol string) (*Conn, error) {
 	dialCtx, cancel := context.WithCancel(ctx)
 	direct := make(chan socketResult, 1)
 	go func() {
 		defer close(direct)
-		socket, err := b.direct.dialSocket(dialCtx, address)
+		socket, err := b.direct.DialSocket(dialCtx, address)
 		direct <- socketResult{socket, err}
 	}()
 	defer func() {
@@ -187,7 +187,7 @@ func (b *DialBack) dialStream(ctx context.Context, address, protocol string) (*C
 		case result := <-pending:
 			if pending, directErr, cancelled = nil, result.err, ctx.Done(); directErr == nil {
 				b.forgetTarget(address)
-				return b.direct.openStream(ctx, result.socket, address, protocol)
+				return dialer.openStream(ctx, result.socket, address, protocol)
 			}
 			if ctx.Err() != nil {
 				return nil, directErr

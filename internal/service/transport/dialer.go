@@ -40,7 +40,7 @@ func NewDialer(trusted *credentials.Credentials, options Options) *Dialer {
 // WithLowPriority returns a Dialer whose handshakes wait in the HandshakeQueue of a server that has one.
 // It keeps no idle connections, and needs no Close of its own.
 func (d *Dialer) WithLowPriority() *Dialer {
-	derived := &Dialer{trusted: d.trusted, resolver: d.resolver, tcp: d.tcp, extraProtocols: []string{backgroundProtocol}}
+	derived := &Dialer{trusted: d.trusted, resolver: d.resolver, tcp: d.tcp, extraProtocols: []string{backgroundProtocol}, dialBack: d.dialBack}
 	derived.httpClient = derived.newHTTPClient()
 	return derived
 }
@@ -78,9 +78,9 @@ func (d *Dialer) GetCredentials() *credentials.Credentials { return d.trusted }
 // bounds only the connection setup.
 func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Conn, error) {
 	if d.dialBack != nil {
-		return d.dialBack.dialStream(ctx, address, protocol)
+		return d.dialBack.dialStream(ctx, d, address, protocol)
 	}
-	socket, err := d.dialSocket(ctx, address)
+	socket, err := d.DialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}

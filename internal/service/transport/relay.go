@@ -29,7 +29,7 @@ func (d *Dialer) HandleRelay(server *Server, isAllowed func(address string) bool
 		}
 		dialContext, cancel := context.WithTimeout(ctx, relayUserTimeout)
 		defer cancel()
-		target, err := d.dialSocket(dialContext, address.GetValue())
+		target, err := d.DialSocket(dialContext, address.GetValue())
 		if err != nil {
 			return
 		}

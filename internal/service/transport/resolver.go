@@ -126,8 +126,8 @@ func (d *Dialer) WaitForMove(ctx context.Context, address string, interval time.
 	}
 }
 
-// dialSocket connects to the first address of a host that answers.
-func (d *Dialer) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+// DialSocket connects to the first address of a host that answers.
+func (d *Dialer) DialSocket(ctx context.Context, address string) (net.Conn, error) {
 	candidates, err := d.ResolveAddress(ctx, address)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}

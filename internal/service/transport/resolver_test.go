@@ -62,7 +62,7 @@ func TestDialFallsBackToLaterAddressOfHost(t *testing.T) {
 		return []netip.Addr{netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.1")}, nil
 	}
 
-	socket, err := dialer.dialSocket(t.Context(), net.JoinHostPort("tracker-1", port))
+	socket, err := dialer.DialSocket(t.Context(), net.JoinHostPort("tracker-1", port))
 	require.NoError(t, err)
 	defer socket.Close()
 	require.Equal(t, listener.Addr().String(), socket.RemoteAddr().String())

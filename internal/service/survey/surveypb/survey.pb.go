@@ -21,14 +21,12 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ProbeRequest asks a node to measure its path to a member of its own membership.
+// ProbeRequest asks a node to run probes at the same time. Without any, it tests only whether the node answers.
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node name that the surveyor expects at this address.
-	Recipient string `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	// Empty to test only whether the recipient answers.
-	Peer          string `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
-	HasTrain      bool   `protobuf:"varint,3,opt,name=has_train,json=hasTrain,proto3" json:"has_train,omitempty"`
+	Recipient     string   `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Probes        []*Probe `protobuf:"bytes,4,rep,name=probes,proto3" json:"probes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,36 +68,78 @@ func (x *ProbeRequest) GetRecipient() string {
 	return ""
 }
 
-func (x *ProbeRequest) GetPeer() string {
+func (x *ProbeRequest) GetProbes() []*Probe {
+	if x != nil {
+		return x.Probes
+	}
+	return nil
+}
+
+// Probe names a member of the node's own membership.
+type Probe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// A locality.Kind.
+	Kind          uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Probe) GetPeer() string {
 	if x != nil {
 		return x.Peer
 	}
 	return ""
 }
 
-func (x *ProbeRequest) GetHasTrain() bool {
+func (x *Probe) GetKind() uint32 {
 	if x != nil {
-		return x.HasTrain
+		return x.Kind
 	}
-	return false
+	return 0
 }
 
-// ProbeResponse holds the fields of locality.Result.
+// ProbeResponse has one result for each probe.
 type ProbeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Why the node has not reached the peer; empty after a success.
-	Failure               string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
-	HopCount              uint32 `protobuf:"varint,2,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
-	RoundTripMicroseconds uint64 `protobuf:"varint,3,opt,name=round_trip_microseconds,json=roundTripMicroseconds,proto3" json:"round_trip_microseconds,omitempty"`
-	BytesPerSecond        uint64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	IsSaturated           bool   `protobuf:"varint,5,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*Result              `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[1]
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +151,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[1]
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,38 +164,88 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{1}
+	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ProbeResponse) GetFailure() string {
+func (x *ProbeResponse) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// Result holds the fields of locality.Result.
+type Result struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the node has not reached the peer; empty after a success.
+	Failure               string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	HopCount              uint32 `protobuf:"varint,2,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	RoundTripMicroseconds uint64 `protobuf:"varint,3,opt,name=round_trip_microseconds,json=roundTripMicroseconds,proto3" json:"round_trip_microseconds,omitempty"`
+	BytesPerSecond        uint64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	IsSaturated           bool   `protobuf:"varint,5,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *Result) Reset() {
+	*x = Result{}
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Result) ProtoMessage() {}
+
+func (x *Result) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Result.ProtoReflect.Descriptor instead.
+func (*Result) Descriptor() ([]byte, []int) {
+	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Result) GetFailure() string {
 	if x != nil {
 		return x.Failure
 	}
 	return ""
 }
 
-func (x *ProbeResponse) GetHopCount() uint32 {
+func (x *Result) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
 	}
 	return 0
 }
 
-func (x *ProbeResponse) GetRoundTripMicroseconds() uint64 {
+func (x *Result) GetRoundTripMicroseconds() uint64 {
 	if x != nil {
 		return x.RoundTripMicroseconds
 	}
 	return 0
 }
 
-func (x *ProbeResponse) GetBytesPerSecond() uint64 {
+func (x *Result) GetBytesPerSecond() uint64 {
 	if x != nil {
 		return x.BytesPerSecond
 	}
 	return 0
 }
 
-func (x *ProbeResponse) GetIsSaturated() bool {
+func (x *Result) GetIsSaturated() bool {
 	if x != nil {
 		return x.IsSaturated
 	}
@@ -179,7 +269,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[2]
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +281,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[2]
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +294,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{2}
+	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetName() string {
@@ -258,7 +348,7 @@ type PlacementResponse struct {
 
 func (x *PlacementResponse) Reset() {
 	*x = PlacementResponse{}
-	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[3]
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +360,7 @@ func (x *PlacementResponse) String() string {
 func (*PlacementResponse) ProtoMessage() {}
 
 func (x *PlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[3]
+	mi := &file_internal_service_survey_surveypb_survey_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,19 +373,23 @@ func (x *PlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementResponse.ProtoReflect.Descriptor instead.
 func (*PlacementResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{3}
+	return file_internal_service_survey_surveypb_survey_proto_rawDescGZIP(), []int{5}
 }
 
 var File_internal_service_survey_surveypb_survey_proto protoreflect.FileDescriptor
 
 const file_internal_service_survey_surveypb_survey_proto_rawDesc = "" +
 	"\n" +
-	"-internal/service/survey/surveypb/survey.proto\x12\x13rackswarm.survey.v1\"]\n" +
+	"-internal/service/survey/surveypb/survey.proto\x12\x13rackswarm.survey.v1\"l\n" +
 	"\fProbeRequest\x12\x1c\n" +
-	"\trecipient\x18\x01 \x01(\tR\trecipient\x12\x12\n" +
-	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x1b\n" +
-	"\thas_train\x18\x03 \x01(\bR\bhasTrain\"\xcb\x01\n" +
-	"\rProbeResponse\x12\x18\n" +
+	"\trecipient\x18\x01 \x01(\tR\trecipient\x122\n" +
+	"\x06probes\x18\x04 \x03(\v2\x1a.rackswarm.survey.v1.ProbeR\x06probesJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"/\n" +
+	"\x05Probe\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\"L\n" +
+	"\rProbeResponse\x125\n" +
+	"\aresults\x18\x06 \x03(\v2\x1b.rackswarm.survey.v1.ResultR\aresultsJ\x04\b\x01\x10\x06\"\xc4\x01\n" +
+	"\x06Result\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12\x1b\n" +
 	"\thop_count\x18\x02 \x01(\rR\bhopCount\x126\n" +
 	"\x17round_trip_microseconds\x18\x03 \x01(\x04R\x15roundTripMicroseconds\x12(\n" +
@@ -322,19 +416,23 @@ func file_internal_service_survey_surveypb_survey_proto_rawDescGZIP() []byte {
 	return file_internal_service_survey_surveypb_survey_proto_rawDescData
 }
 
-var file_internal_service_survey_surveypb_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_service_survey_surveypb_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_service_survey_surveypb_survey_proto_goTypes = []any{
 	(*ProbeRequest)(nil),      // 0: rackswarm.survey.v1.ProbeRequest
-	(*ProbeResponse)(nil),     // 1: rackswarm.survey.v1.ProbeResponse
-	(*Placement)(nil),         // 2: rackswarm.survey.v1.Placement
-	(*PlacementResponse)(nil), // 3: rackswarm.survey.v1.PlacementResponse
+	(*Probe)(nil),             // 1: rackswarm.survey.v1.Probe
+	(*ProbeResponse)(nil),     // 2: rackswarm.survey.v1.ProbeResponse
+	(*Result)(nil),            // 3: rackswarm.survey.v1.Result
+	(*Placement)(nil),         // 4: rackswarm.survey.v1.Placement
+	(*PlacementResponse)(nil), // 5: rackswarm.survey.v1.PlacementResponse
 }
 var file_internal_service_survey_surveypb_survey_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: rackswarm.survey.v1.ProbeRequest.probes:type_name -> rackswarm.survey.v1.Probe
+	3, // 1: rackswarm.survey.v1.ProbeResponse.results:type_name -> rackswarm.survey.v1.Result
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_survey_surveypb_survey_proto_init() }
@@ -348,7 +446,7 @@ func file_internal_service_survey_surveypb_survey_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_survey_surveypb_survey_proto_rawDesc), len(file_internal_service_survey_surveypb_survey_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
