@@ -2,7 +2,6 @@ package flowcontrol
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,16 +14,6 @@ const (
 	maxClockDrift  = 750 * time.Microsecond
 	minRouteChange = 8 * time.Millisecond
 
-	minProbeInterval = 15 * time.Millisecond
-	// The current delay is the minimum over minFilterDuration plus filterRoundTripCount round
-	// trips. A queue delays all of those probes, whereas a busy host delays only some.
-	minFilterDuration    = 35 * time.Millisecond
-	filterRoundTripCount = 2
-
-	// The typical queue doubles or halves towards the samples once per typicalQueuePeriod, and is at least minTypicalQueue.
-	typicalQueuePeriod = 500 * time.Millisecond
-	minTypicalQueue    = time.Millisecond
-
 	// The delay of an unloaded path varies too. That noise is taken to be minNoise plus TCP's least round trip to the site, and at most maxNoise.
 	minNoise = 400 * time.Microsecond
 	maxNoise = 3 * time.Millisecond
@@ -36,13 +25,15 @@ const (
 type Delay struct {
 	// Queue is the queueing delay in the direction of the data, less the noise. It is zero for an empty queue.
 	Queue time.Duration
-	// TypicalQueue is its median over the last seconds.
-	TypicalQueue    time.Duration
+	// LatestQueue is the same for the latest probe alone, which shows a new queue sooner.
+	LatestQueue     time.Duration
 	JitterTolerance time.Duration // of the latest probe
 	// RoundTrip is the current round trip, and BaseRoundTrip that without any queue.
 	RoundTrip, BaseRoundTrip time.Duration
 	MeasuredAt               time.Time
 }
+
+func (d Delay) isLongPath() bool { return d.BaseRoundTrip > maxHostStall }
 
 // Probe is one request for a peer's clock.
 type Probe struct {
@@ -88,7 +79,7 @@ func (e *DelayEstimator) GetDelay() Delay { return e.delay }
 // GetProbeInterval returns the least time between two probes. Loss shrinks the congestion window of
 // their connection to a few packets, and any more would wait for it, which looks like a queue.
 func (e *DelayEstimator) GetProbeInterval() time.Duration {
-	return max(minProbeInterval, e.delay.BaseRoundTrip/2)
+	return max(minPeriod, e.delay.BaseRoundTrip) / 2
 }
 
 // AddProbe records a probe of a peer in site.
@@ -99,8 +90,10 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	if e.startedAt.IsZero() {
 		e.startedAt, e.epoch = now, now.Add(-probe.PeerTime)
 	}
-	filterDuration := minFilterDuration + filterRoundTripCount*e.delay.BaseRoundTrip
-	e.oneWay.addSample(now, now.Sub(e.epoch)-probe.PeerTime, filterDuration)
+	// The current delay is a minimum. A queue delays all of those probes, whereas a busy host or a loss delays only some.
+	filterDuration := minPeriod - UpdateInterval/2 + maxRoundTripCount*e.delay.BaseRoundTrip
+	oneWay := now.Sub(e.epoch) - probe.PeerTime
+	e.oneWay.addSample(now, oneWay, filterDuration)
 	e.roundTrip.addSample(now, now.Sub(probe.SentAt), filterDuration)
 	site.roundTrip.addSample(now, now.Sub(probe.SentAt), 0)
 
@@ -110,15 +103,13 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	// A path that is first probed under load takes the queues for part of its base. Half of them count as the data's.
 	// What remains after a drain is distance.
 	var hiddenQueue time.Duration
-	if now.Sub(e.startedAt) < baseInterval+drainDuration {
+	if now.Sub(e.startedAt) < baseInterval+minPeriod+UpdateInterval {
 		hiddenQueue = max(e.roundTrip.getBase()-site.roundTrip.getBase()-noise, 0)
 	}
-	queue, typical := max(e.oneWay.getCurrent()-e.oneWay.getBase()+hiddenQueue/2-noise, 0), e.delay.TypicalQueue
-	factor := math.Exp2(min(now.Sub(e.delay.MeasuredAt).Seconds()/typicalQueuePeriod.Seconds(), 1))
-	typical = min(max(queue, time.Duration(float64(typical)/factor)), time.Duration(float64(typical)*factor))
+	emptyDelay := e.oneWay.getBase() - hiddenQueue/2 + noise
 	e.delay = Delay{
-		Queue:           queue,
-		TypicalQueue:    max(typical, minTypicalQueue),
+		Queue:           max(e.oneWay.getCurrent()-emptyDelay, 0),
+		LatestQueue:     max(oneWay-emptyDelay, 0),
 		RoundTrip:       e.roundTrip.getCurrent(),
 		BaseRoundTrip:   e.roundTrip.getBase() - hiddenQueue,
 		JitterTolerance: tolerance,

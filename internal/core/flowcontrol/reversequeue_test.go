@@ -5,15 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"rackswarm/test/knownissue"
 )
 
 // measureWindowRate returns the steady rate of a window-limited flow with constant queues in both directions.
 func measureWindowRate(queue, reverseQueue time.Duration) (bytesPerSecond float64) {
 	var window Window
 	now := time.Unix(1e9+1, 0)
-	delay := Delay{Queue: queue, TypicalQueue: queue, BaseRoundTrip: 2 * time.Millisecond}
+	delay := Delay{Queue: queue, BaseRoundTrip: 2 * time.Millisecond}
 	delay.RoundTrip = delay.BaseRoundTrip + queue + reverseQueue
 	for range 300 {
 		now = now.Add(UpdateInterval)
@@ -30,6 +28,5 @@ func TestWindowCoversReverseQueueWhileDataQueues(t *testing.T) {
 	require.Positive(t, symmetricRate)
 	require.Less(t, measureWindowRate(longQueue, longQueue)/symmetricRate, 0.2, "the flow still yields to a queue of data")
 	rateShare := measureWindowRate(queue, longQueue) / symmetricRate
-	require.Greater(t, rateShare, 0.25)
-	knownissue.ExpectFailure(t, "a rack with a saturated egress imports slowly", rateShare <= 0.6)
+	require.Greater(t, rateShare, 0.9, "a rack with a saturated egress imports as fast")
 }

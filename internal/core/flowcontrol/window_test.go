@@ -54,7 +54,7 @@ func TestWindowsYieldAndRecover(t *testing.T) {
 	model.competingBytes = 4 * linkBudgetBytes
 	share, _ := model.runFor(10 * time.Millisecond)
 	require.Less(t, share, 0.3, "before any probe shows the queue")
-	model.runFor(minFilterDuration + minProbeInterval)
+	model.runFor(minPeriod + UpdateInterval)
 	share, _ = model.runFor(200 * time.Millisecond)
 	require.Less(t, share, 0.1, "once the probes show it")
 
@@ -132,10 +132,10 @@ func TestStandingQueueNeitherSilencesNorCutsSlowConnection(t *testing.T) {
 func TestQueueThatTheBudgetExplainsIsNoBurst(t *testing.T) {
 	const budgetBytes = 48 << 10
 	window := Window{meanRate: 20e6 / 8}
-	sample := Sample{BudgetBytes: budgetBytes, Delay: Delay{Queue: 15 * time.Millisecond, TypicalQueue: minTypicalQueue}}
+	sample := Sample{BudgetBytes: budgetBytes, Delay: Delay{Queue: 15 * time.Millisecond}}
 	require.InDelta(t, budgetBytes, window.computeBudget(sample), 1)
 	sample.Delay.Queue *= 4
-	require.InDelta(t, minBudgetShare*budgetBytes, window.computeBudget(sample), 1)
+	require.InDelta(t, 0.1*budgetBytes, window.computeBudget(sample), 0.02*budgetBytes)
 }
 
 func TestWindowOpensOnFastLinkAlthoughRequestsRunOut(t *testing.T) {
