@@ -15,12 +15,10 @@ const (
 	minProbeRateGain = 1.35
 	// minQueuedShare is the share of a budget that must be queued for a probe. With less, the budget is not the limit.
 	minQueuedShare = 1.0 / 32
-	// The time from a failed probe to the next doubles from minProbeBackoff to maxProbeBackoff.
-	minProbeBackoff = time.Second
+	// The time from a failed probe to the next doubles from two rounds to maxProbeBackoff.
 	maxProbeBackoff = 30 * time.Second
-	// Beside a flow that takes whatever it is left, a rack keeps between minRateShare and maxRateShare of its capacity.
-	minRateShare = 0.35
-	maxRateShare = 0.45
+	// Beside a flow that takes whatever it is left, a rack keeps between minRateShare of its capacity and what one probe adds to that.
+	minRateShare = 1.0 / 3
 	// maxCapacityAge is for how long of downloading a rate counts as the capacity, unless it is nearly reached again.
 	maxCapacityAge = 5 * time.Minute
 )
@@ -73,21 +71,21 @@ func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64) {
 	budgetBytes, rateBeforeProbe := b.getBytes(ingress), b.rateBeforeProbe
 	// At the true capacity, the normal budget causes no standing queue.
 	needsProbe := rate > minProbeRateGain*b.highestRate || ingress.hasStandingQueue()
-	isStarved := rate < minRateShare*ingress.capacity
+	isStarved, highestShareRate := rate < minRateShare*ingress.capacity, minProbeRateGain*minRateShare*ingress.capacity
 	b.rateBeforeProbe, b.highestRate = 0, max(b.highestRate, rate)
 	switch {
 	case rate < minProbeRateGain*rateBeforeProbe:
 		if isStarved { // earlier increases have stopped gaining too
 			b.bytesBeforeProbe /= probeGain
 		}
-		b.probeBackoff = min(max(2*b.probeBackoff, minProbeBackoff), maxProbeBackoff)
+		b.probeBackoff = min(2*max(b.probeBackoff, minRoundDuration), maxProbeBackoff)
 		b.raisedBytes, b.probeAt = b.bytesBeforeProbe, now.Add(b.probeBackoff)
 	case needsProbe && now.After(b.probeAt) && rate*ingress.queueDelay.Seconds() > minQueuedShare*budgetBytes:
 		b.rateBeforeProbe, b.bytesBeforeProbe, b.raisedBytes = rate, b.raisedBytes, probeGain*budgetBytes
 	case isStarved:
 		b.raisedBytes = min(minProbeRateGain*b.raisedBytes, b.bytesBeforeProbe)
-	case rate > maxRateShare*ingress.capacity:
-		b.raisedBytes *= maxRateShare * ingress.capacity / rate
+	case rate > highestShareRate:
+		b.raisedBytes *= highestShareRate / rate
 	}
 }
 

@@ -50,7 +50,7 @@ func (r testRack) runModel(model linkModel, duration time.Duration) (rateShare, 
 		rate, queueSeconds := model(r.budget.getBytes(&r.ingress))
 		rateShare, budgetBytes = rateShare+weight*rate/testLinkRate, budgetBytes+weight*r.budget.getBytes(&r.ingress)
 		r.ingress.addQueueSample(r.now, rate*interval.Seconds(), tuning.ScaleDuration(time.Second, queueSeconds))
-		r.ingress.observeQueue(r.now, tuning.ScaleDuration(time.Second, queueSeconds))
+		r.ingress.observeQueue(r.now)
 		r.budget.checkRound(r.now, &r.ingress)
 	}
 	return rateShare, budgetBytes

@@ -1,119 +1,114 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
-
-	"rackswarm/internal/core/swarm/tuning"
 )
-
-// toleranceSteps are the delays that imports may take for jitter, and so do not yield to.
-var toleranceSteps = [...]time.Duration{0, 6 * time.Millisecond, 18 * time.Millisecond, 54 * time.Millisecond}
 
 const (
-	// usualToleranceStep covers the jitter of most paths. Imports from another site start with it, so that their windows open.
-	usualToleranceStep = 2
-	// A round lasts until it has minRoundImportCount imports, and a step at least minStepRoundCount rounds before it is judged.
+	// minTolerance fills a path whose delay varies by 20 ms, and fits into the queue of a link.
+	minTolerance = 10 * time.Millisecond
+	// trialDuration is for how long a tolerance applies after one collapse of the rate.
+	trialDuration = 2 * time.Second
+	// A round lasts until it has minRoundImportCount imports.
 	minRoundImportCount = 16
-	minStepRoundCount   = 3
-	// minHoldDuration is the first time for which a tolerance stays after it has proven necessary.
-	minHoldDuration = 10 * time.Second
-	// Imports that reach fullRateShare of their best rate fill their links.
-	fullRateShare = 0.85
 )
 
-// A jitterTolerance finds the least delay that imports must ignore to fill their links, while some come from other sites.
+// A jitterTolerance is the delay that the imports into a site ignore, while some come from other sites.
 //
-// One importer cannot tell jitter from a queue that other importers cause. The sum of a site's imports can: a delay
-// at the full rate is their own, so the tolerance falls, and a delay at a lower rate is not, so it rises.
-// If that does not bring the rate back, other traffic has taken it. See journal/jitter.md.
+// One importer cannot tell jitter from a queue that other importers cause. The sum of a site's imports can: a queue shrinks
+// when they yield, so their rate stays near the link's. Jitter does not, so their rate collapses. A tolerance therefore starts when
+// the rate collapses, and always expires. It derives only from delays that were measured without one, since
+// it would otherwise grow with the queue that it permits. See journal/jitter.md.
 type jitterTolerance struct {
-	step           int // index into toleranceSteps
-	stepRoundCount int
-	round          toleranceRound
-	leasedAt       time.Time
-	wasDelayed     bool // the previous round, at this step
+	delay     time.Duration
+	expiresAt time.Time // or when the last tolerance did
+	leasedAt  time.Time
 
-	// These are bytes per second into all racks: over the last rounds, its highest, and in the round before the last rise of step.
-	meanRate, bestRate, rateBeforeRise float64
-	// holdDuration doubles each time that the tolerance has to return to usualToleranceStep.
-	holdDuration time.Duration
-	heldUntil    time.Time
+	round      toleranceRound
+	isSettling bool    // round started with a change of delay
+	peakRate   float64 // bytes per second into all racks
+	// lowDelay and highDelay enclose most delays of the last seconds, or are negative before any.
+	lowDelay, highDelay time.Duration
 }
 
 // A toleranceRound accumulates the completed imports of one period.
 type toleranceRound struct {
-	startedAt                time.Time
-	wireBytes                float64
-	importCount, remoteCount int
-	remoteQueueSum           time.Duration
+	startedAt              time.Time
+	wireBytes, remoteBytes float64
+	importCount            int
+	remoteDelays           []time.Duration
 }
 
-func (j *jitterTolerance) getDelay() time.Duration { return toleranceSteps[j.step] }
-
-// computeTolerance returns the jitter tolerance of r's imports. On a slow uplink, the least queue budget covers it already.
-func (s *Scheduler) computeTolerance(r *rack) time.Duration {
-	coveredSeconds := max(minBudgetBytes/max(r.ingress.capacity, 1)-s.Tuning.QueueDelayTarget.Seconds(), 0)
-	return min(max(s.tolerance.getDelay()-tuning.ScaleDuration(time.Second, coveredSeconds), 0), s.Tuning.MaxJitterTolerance)
+func (s *Scheduler) countImportingRacks() (rackCount int) {
+	for _, r := range s.racks {
+		rackCount += min(r.ingress.transferCount, 1)
+	}
+	return rackCount
 }
 
-// startImport is called for each lease. The first one after a pause starts the search again.
-func (j *jitterTolerance) startImport(now time.Time, isRemote bool) {
-	if now.Sub(j.leasedAt) > minHoldDuration {
-		if *j = (jitterTolerance{round: toleranceRound{startedAt: now}}); isRemote {
-			j.step = usualToleranceStep
-		}
+// startRemoteImport is called for each lease from another site. The first one after a pause
+// starts with a tolerance, since the rate must reach its peak before a collapse can show.
+func (j *jitterTolerance) startRemoteImport(now time.Time) {
+	if now.Sub(j.leasedAt) > 3*trialDuration && now.After(j.expiresAt) {
+		*j = jitterTolerance{round: toleranceRound{startedAt: now}}
+		j.setDelay(minTolerance, now.Add(trialDuration/2))
 	}
 	j.leasedAt = now
 }
 
 // addImport accounts for a completed lease, whose delay exceeded the tolerance by queueDelay.
-func (j *jitterTolerance) addImport(now time.Time, wireBytes float64, queueDelay, queueTarget time.Duration, isRemote bool) {
+func (j *jitterTolerance) addImport(now time.Time, wireBytes float64, queueDelay time.Duration, isRemote bool, countRacks func() int) {
 	round := &j.round
 	if round.importCount, round.wireBytes = round.importCount+1, round.wireBytes+wireBytes; isRemote {
-		round.remoteCount, round.remoteQueueSum = round.remoteCount+1, round.remoteQueueSum+queueDelay
+		round.remoteBytes, round.remoteDelays = round.remoteBytes+wireBytes, append(round.remoteDelays, queueDelay)
 	}
 	elapsed := now.Sub(round.startedAt)
 	if elapsed < minRoundDuration || round.importCount < minRoundImportCount {
 		return
 	}
-	isDelayed := 4*round.remoteQueueSum > queueTarget*time.Duration(round.remoteCount) // A full link shows about queueTarget.
-	j.finishRound(now, round.wireBytes/elapsed.Seconds(), isDelayed, round.remoteCount > 0)
+	j.finishRound(now, round.wireBytes/elapsed.Seconds(), float64(countRacks())*round.remoteBytes/elapsed.Seconds())
 	j.round = toleranceRound{startedAt: now}
 }
 
-func (j *jitterTolerance) finishRound(now time.Time, rate float64, isDelayed, hasRemoteImports bool) {
-	isRising, wasDelayed := fullRateShare*rate > j.meanRate, j.wasDelayed
-	j.meanRate, j.stepRoundCount, j.wasDelayed = (j.meanRate+rate)/2, j.stepRoundCount+1, isDelayed
-	j.bestRate = max(j.bestRate, j.meanRate)
-	isFull, isLow := min(j.meanRate, rate/fullRateShare) >= fullRateShare*j.bestRate, j.step < usualToleranceStep
-	// A queue that is shorter than the tolerance overflows without showing a delay.
-	hasOwnQueue := isDelayed && wasDelayed || j.stepRoundCount > 2*minStepRoundCount
-	switch {
-	case !hasRemoteImports:
-		j.changeStep(-1)
-	case isRising:
-		j.stepRoundCount = 0
-	case isFull:
-		if hasOwnQueue && (isLow || now.After(j.heldUntil)) {
-			j.changeStep(-1)
+// finishRound takes the rate into all racks, and the one that the imports from other sites could sustain.
+// The second falls sooner, since the racks first exchange the pieces that they have.
+func (j *jitterTolerance) finishRound(now time.Time, rate, suppliedRate float64) {
+	isRising, collapsedRate := rate > minProbeRateGain*j.peakRate, j.peakRate*2/3
+	j.peakRate = max(rate, j.peakRate+sampleWeight/2*(rate-j.peakRate))
+	if j.isSettling {
+		j.isSettling = false
+		return
+	}
+	switch isDelayed := j.addDelays(j.round.remoteDelays); {
+	case j.delay > 0: // A collapse now shows that it is too low, or that other traffic is the cause.
+		if isDelayed && rate < collapsedRate || !isRising && now.After(j.expiresAt) {
+			j.setDelay(0, now)
 		}
-	case !isDelayed || !isLow && j.stepRoundCount < minStepRoundCount:
-	case isLow || j.needsUnusualStep():
-		if j.changeStep(1); j.step >= usualToleranceStep {
-			j.holdDuration = min(2*j.holdDuration+minHoldDuration, maxProbeBackoff)
-			j.heldUntil = now.Add(j.holdDuration)
+	case isDelayed && min(rate, suppliedRate) < collapsedRate:
+		if now.Sub(j.expiresAt) > 2*trialDuration { // A burst of other traffic looks the same, but rarely follows an expiry so closely.
+			j.setDelay(minTolerance, now.Add(trialDuration))
+		} else { // A standing queue raises lowDelay too, and is left to the queue budget.
+			j.setDelay(max((j.highDelay-j.lowDelay)*3/2, minTolerance), now.Add(maxProbeBackoff))
 		}
-		j.rateBeforeRise = rate
-	default:
-		j.bestRate, j.heldUntil = j.meanRate, time.Time{}
+		j.peakRate = rate
 	}
 }
 
-// needsUnusualStep reports whether the last rise has gained, and the rate is still far from its best.
-func (j *jitterTolerance) needsUnusualStep() bool {
-	return j.step == usualToleranceStep && fullRateShare*j.meanRate > j.rateBeforeRise && j.meanRate < fullRateShare*fullRateShare*j.bestRate
+// addDelays updates the range of the delays, and reports whether those of this round are beyond the noise.
+func (j *jitterTolerance) addDelays(delays []time.Duration) bool {
+	if len(delays) == 0 {
+		return false
+	}
+	slices.Sort(delays)
+	low, high := delays[len(delays)/10], delays[len(delays)-1-len(delays)/10]
+	if j.lowDelay < 0 {
+		j.lowDelay, j.highDelay = low, high
+	}
+	j.lowDelay, j.highDelay = min(low, j.lowDelay+(low-j.lowDelay)/8), max(high, j.highDelay+(high-j.highDelay)/8)
+	return high > 0
 }
 
-func (j *jitterTolerance) changeStep(change int) {
-	j.step, j.stepRoundCount, j.wasDelayed = max(j.step+change, 0), 0, false
+func (j *jitterTolerance) setDelay(delay time.Duration, expiresAt time.Time) {
+	j.delay, j.expiresAt, j.isSettling, j.lowDelay = delay, expiresAt, true, -1
 }

@@ -64,7 +64,9 @@ func (s *Scheduler) startTransfer(t *transfer) {
 		if t.site != nil {
 			t.windows = append(t.windows, t.site.listRouteWindows()...)
 		}
-		s.tolerance.startImport(s.now, s.isFromOtherSite(t))
+		if s.isFromOtherSite(t) {
+			s.tolerance.startRemoteImport(s.now)
+		}
 	}
 	if t.source != nil {
 		t.windows = append(t.windows, &t.source.rack.egress)
@@ -157,11 +159,11 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	}
 	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
 	if t.importer != nil {
-		s.tolerance.addImport(s.now, wireBytes, queueDelay, s.Tuning.QueueDelayTarget, s.isFromOtherSite(t))
+		s.tolerance.addImport(s.now, wireBytes, queueDelay, s.isFromOtherSite(t), s.countImportingRacks)
 	}
 	for _, w := range t.windows {
 		w.addQueueSample(s.now, wireBytes, queueDelay)
-		w.observeQueue(s.now, queueDelay)
+		w.observeQueue(s.now)
 	}
 	for _, w := range windows {
 		w.addCompletion(s.now, wireBytes, latency, targetLatency)

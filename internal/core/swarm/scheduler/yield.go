@@ -3,8 +3,6 @@ package scheduler
 import "time"
 
 const (
-	// foreignDelayFactor times the delay that a link's own transfers cause is that of other traffic.
-	foreignDelayFactor = 3
 	// A link is yielding while other traffic has shown for minEvidenceShare of the time, in a moving average over
 	// evidencePeriod. The start of a download and the stalls of a busy host also cause delay, but for less.
 	minEvidenceShare = 0.6
@@ -43,13 +41,11 @@ func (s *Scheduler) ListYieldingLinks() []YieldingLink {
 	return links
 }
 
-// observeQueue records whether a transfer on w's link shows other traffic: it has met a queue well below a rate that the transfers
-// have reached, or a far longer queue than they cause themselves. Any other queue is their own.
-func (w *window) observeQueue(now time.Time, queueDelay time.Duration) {
-	ownSeconds := max(w.tuning.QueueDelayTarget.Seconds(), minBudgetBytes/w.capacity)
-	isSlowed := w.queueDelay > w.tuning.QueueDelayTarget && w.sustainedRate < yieldingRateShare*w.capacity
+// observeQueue records whether the transfers on w's link show other traffic: they meet a queue well below a rate that they have reached.
+// A delay near that rate is their own queue, jitter or a busy host. The probes of the queue budget find the rate that a standing queue hides.
+func (w *window) observeQueue(now time.Time) {
 	var evidence float64
-	if isSlowed || queueDelay.Seconds() > foreignDelayFactor*ownSeconds {
+	if w.queueDelay > w.tuning.QueueDelayTarget && w.sustainedRate < yieldingRateShare*w.capacity {
 		evidence = 1
 	}
 	weight := min(now.Sub(w.evidenceAt).Seconds()/evidencePeriod.Seconds(), sampleWeight)
