@@ -21,7 +21,7 @@ the cache behind. In one pair of `full-rate` runs with 2 GB, the disk's reads fe
 
 `RWF_DONTCACHE` needs Linux 6.14, and Btrfs refuses it. A read now uses the cache only if `mincore` finds the whole range there, and `O_DIRECT` otherwise. `RWF_NOWAIT` would start
 a readahead, and `cachestat` needs Linux 6.5. No read adds a page any more, so the list of blocks, the notion of a live file and the origin's exception are gone.
-Each download drops only what it wrote, first in, first out.
+The store drops only what downloads wrote, first in, first out. That list was first kept for each release, so 12 channels of 64 MiB stayed cached whole (measured). It is now one for the store.
 
 ## Direct writes
 

@@ -90,7 +90,7 @@ func (s *Store) activateRelease(channel string, r *Release, checkSwitch func() e
 	delete(s.lostReleases, channel)
 	s.changeCount++
 	s.mutex.Unlock()
-	err = s.syncSymlinks()
+	err = s.syncSymlinks(channel)
 	if s.hasUnsyncedSymlinks = err != nil; err != nil {
 		return fmt.Errorf("%w: %w", ErrSymlinkNotSynced, newDiskError(err))
 	}
@@ -137,12 +137,24 @@ func (s *Store) replaceSymlink(channel string, id manifest.Digest, rename func(o
 
 // syncSymlinks makes the symlink of every channel durable. A process may have died between the
 // rename and the sync, so that a power loss could still bring back the previous target.
-func (s *Store) syncSymlinks() error {
-	paths := pathSet{s.directory: {}}
-	for channel := range s.listActivated() {
-		paths.addWithParents(filepath.Dir(getSymlinkPath(s.directory, channel)), s.directory)
+// It omits a symlink that this process has synced with the same target, except those of replacedChannels.
+func (s *Store) syncSymlinks(replacedChannels ...string) error {
+	s.symlinkSyncMutex.Lock()
+	defer s.symlinkSyncMutex.Unlock()
+	for _, channel := range replacedChannels {
+		delete(s.syncedSymlinks, channel)
 	}
-	return s.syncPaths(paths)
+	paths, activated := pathSet{s.directory: {}}, s.listActivated()
+	for channel, id := range activated {
+		if s.syncedSymlinks[channel] != id {
+			paths.addWithParents(filepath.Dir(getSymlinkPath(s.directory, channel)), s.directory)
+		}
+	}
+	err := s.syncPaths(paths)
+	if err == nil {
+		s.syncedSymlinks = activated
+	}
+	return err
 }
 
 func (s *Store) listActivated() map[string]manifest.Digest {

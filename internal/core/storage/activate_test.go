@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,34 @@ func TestActivationReportsWhetherAFaultFollowedTheRename(t *testing.T) {
 		isFailing.Store(false)
 		store.restoreSymlinks()
 		require.False(t, store.hasUnsyncedSymlinks)
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestActivationSyncsTheSymlinkOfAnotherChannelOnlyOnceInEachProcess(t *testing.T) {
+	var syncCount atomic.Int64
+	directory, f := t.TempDir(), newFixture(content{"a": generateBytes(1, testPieceSize)})
+	options := Options{intercept: func(op operation, path string, execute func() error) error {
+		if op == operationSync && filepath.Base(path) == "first" {
+			syncCount.Add(1)
+		}
+		return execute()
+	}}
+	for _, channels := range [][]string{{"first", "second", "third"}, {"fourth", "fifth"}} {
+		store := openStore(t, directory, options)
+		d := openDownload(t, store, f)
+		d.complete()
+		syncCount.Store(0)
+		var expected int64
+		for index, channel := range channels {
+			_, err := store.Activate(channel, d.Release)
+			require.NoError(t, err)
+			if index == 0 {
+				expected = syncCount.Load()
+				require.Positive(t, expected)
+			}
+			require.Equal(t, expected, syncCount.Load(), channel)
+		}
 		require.NoError(t, store.Close())
 	}
 }

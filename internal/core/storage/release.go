@@ -81,7 +81,6 @@ type Release struct {
 	writeLatency latencyTracker
 
 	// Owned by the committer.
-	cachedRuns     cachedRuns
 	retryDelay     time.Duration
 	isIndexWritten bool // by the last commit
 

@@ -126,6 +126,10 @@ type Store struct {
 	hasUnsyncedSymlinks  bool
 	incompleteMarks      incompleteMarks
 	symlinkFlusher       symlinkFlusher
+	// symlinkSyncMutex guards syncedSymlinks, which has the durable target of each channel's symlink.
+	symlinkSyncMutex sync.Mutex
+	syncedSymlinks   map[string]manifest.Digest
+	cachedRanges     cachedRanges
 	// allocationMutex hides from the planner the moment in which a file is both preallocated and reserved.
 	allocationMutex sync.RWMutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.

@@ -252,6 +252,23 @@ func TestDownloadLargerThanMemoryLeavesTheModelResident(t *testing.T) {
 	require.LessOrEqual(t, countResidentBytes(t, mapFile(t, next.getFilePath(0))), maxCachedBytes+maxCommitBytes)
 }
 
+func TestReleasesShareOneBoundOfThePageCache(t *testing.T) {
+	const releaseBytes = maxCachedBytes / 2
+	store := openStore(t, t.TempDir(), Options{})
+	var fileSystem unix.Statfs_t
+	if require.NoError(t, unix.Statfs(store.directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("needs a temporary directory on a disk")
+	}
+	var paths []string
+	for seed := range 3 {
+		r := newGeneratedRelease(uint64(seed), 1, releaseBytes>>20, 1<<20).download(t, store)
+		require.NoError(t, r.WaitSealed(t.Context()))
+		paths = append(paths, r.getFilePath(0))
+		require.NoError(t, r.Close())
+	}
+	require.Zero(t, countResidentBytes(t, mapFile(t, paths[0])))
+}
+
 func TestCurrentSurvivesAPowerLossWithoutAJournal(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
