@@ -37,6 +37,7 @@ Measured with real processes on one machine, at a load of 36 to 71:
 | A server's spare room | Older listed releases, while one more release fits | Filling the disk makes every rollout need an origin for its first eviction, which breaks P6 under defaults. |
 | A full server without an origin | It waits | Trusting the origin's last report loses the release if that disk is gone. Relying on a server that ranks higher would block only one server, but leaves a single copy. |
 | An origin's copy before a deletion | Reread, once an hour for all who ask | The first build trusted the origin's index. `TestServersDoNotEvictTheLastIntactCopiesBesideARottedOneOnTheOrigin` then lost a release to one flipped bit. |
+| An origin that the server cannot dial | A tracker forwards the question on the origin's stream | Its report to the tracker, as first built, has the same fault as its index. A peer as a relay may be behind the same firewall. |
 | `--allow-eviction` with variants | Counts each later variant's own files as new | Hashing every variant first was exact only in theory: it caused six of the eight known issues. |
 | The first list | Taken from the origins; postponed while one is silent | The record names only eight recent releases, and an origin may have kept 2,048. |
 

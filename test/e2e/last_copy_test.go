@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"syscall"
@@ -130,6 +131,32 @@ func TestServersDoNotEvictTheLastIntactCopiesBesideARottedOneOnTheOrigin(t *test
 	disk.evictFiles("pieces/*.pack")
 	publishSequence(t, fleet, 3, 3, largeSize, "--wait")
 	fleet.MustRun("rollback", "v1", "--wait")
+}
+
+func TestServerThatCannotDialTheOriginEvictsNoLastIntactCopy(t *testing.T) {
+	t.Parallel()
+	firewall, fleet, model := newProxy(t), NewFleet(t), GenerateBytes(1, largeSize)
+	fleet.StartTracker()
+	origin, fullAgent := fleet.StartOrigin("ams", "--scrub-rate", "0", "--advertise", firewall.Addr().String()), fleet.StartAgent("ams", "r1")
+	firewall.forwardConnections(origin.Address, func(server io.Writer, client io.Reader) { _, _ = io.Copy(server, client) })
+	fleet.WaitUntilRegistered()
+	disk := restartOnVolume(t, origin, "ext4")
+	restartOnSmallDisk(t, fullAgent, 2*largeSize+largeSize/2)
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+	publishSequence(t, fleet, 2, 2, largeSize, "--wait")
+	fullAgent.Stop()
+	fleet.StartAgent("ams", "r1")
+	publishSequence(t, fleet, 3, 3, largeSize)
+	intactBytes := model[len(model)/2:][:64]
+	for disk.containsBytes(intactBytes) {
+		disk.flipBit(intactBytes)
+	}
+	disk.evictFiles("pieces/*.pack")
+	require.NoError(t, firewall.Close())
+	fullAgent.Start()
+	fleet.WaitUntilServers("runs v3", func(server ServerStatus) bool { return server.ActiveRelease == "v3" })
+	WaitUntil(t, "the origin has repaired v1", func() bool { return disk.containsBytes(intactBytes) })
 }
 
 func TestServerKeepsTheLastCopyUntilTheOriginHasRefilledIt(t *testing.T) {

@@ -419,7 +419,7 @@ type HoldersRequest struct {
 	ManifestDigest []byte                 `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// The answer instead names one server that is downloading the release, if any is.
 	FindsDownloader bool `protobuf:"varint,3,opt,name=finds_downloader,json=findsDownloader,proto3" json:"finds_downloader,omitempty"`
-	// Selects the origins that are reachable and ready, instead of the servers of channel.
+	// Selects the ready origins whose reread has found the release intact, instead of the servers of channel.
 	SelectsOrigins bool `protobuf:"varint,4,opt,name=selects_origins,json=selectsOrigins,proto3" json:"selects_origins,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -484,10 +484,12 @@ func (x *HoldersRequest) GetSelectsOrigins() bool {
 }
 
 type Holders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeNames     []string               `protobuf:"bytes,1,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodeNames []string               `protobuf:"bytes,1,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty"`
+	// With selects_origins, those that are still rereading.
+	RereadingNames []string `protobuf:"bytes,2,rep,name=rereading_names,json=rereadingNames,proto3" json:"rereading_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holders) Reset() {
@@ -523,6 +525,13 @@ func (*Holders) Descriptor() ([]byte, []int) {
 func (x *Holders) GetNodeNames() []string {
 	if x != nil {
 		return x.NodeNames
+	}
+	return nil
+}
+
+func (x *Holders) GetRereadingNames() []string {
+	if x != nil {
+		return x.RereadingNames
 	}
 	return nil
 }
@@ -806,10 +815,11 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12)\n" +
 	"\x10finds_downloader\x18\x03 \x01(\bR\x0ffindsDownloader\x12'\n" +
-	"\x0fselects_origins\x18\x04 \x01(\bR\x0eselectsOrigins\"(\n" +
+	"\x0fselects_origins\x18\x04 \x01(\bR\x0eselectsOrigins\"Q\n" +
 	"\aHolders\x12\x1d\n" +
 	"\n" +
-	"node_names\x18\x01 \x03(\tR\tnodeNames\"\xdd\x02\n" +
+	"node_names\x18\x01 \x03(\tR\tnodeNames\x12'\n" +
+	"\x0frereading_names\x18\x02 \x03(\tR\x0erereadingNames\"\xdd\x02\n" +
 	"\tDiscovery\x12.\n" +
 	"\x04head\x18\x01 \x01(\v2\x1a.rackswarm.tracker.v1.HeadR\x04head\x12\x1d\n" +
 	"\n" +

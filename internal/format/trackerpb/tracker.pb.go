@@ -1101,8 +1101,10 @@ type Reread struct {
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Empty to cancel the earlier Reread with id.
 	ManifestDigest []byte `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A server would delete its copy, so one read within the last hour answers all. Otherwise a rollback asks.
+	PrecedesDeletion bool `protobuf:"varint,3,opt,name=precedes_deletion,json=precedesDeletion,proto3" json:"precedes_deletion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reread) Reset() {
@@ -1147,6 +1149,13 @@ func (x *Reread) GetManifestDigest() []byte {
 		return x.ManifestDigest
 	}
 	return nil
+}
+
+func (x *Reread) GetPrecedesDeletion() bool {
+	if x != nil {
+		return x.PrecedesDeletion
+	}
+	return false
 }
 
 type RereadResult struct {
@@ -1767,10 +1776,11 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\arefusal\x18G \x01(\tR\arefusal\x126\n" +
 	"\arereads\x18a \x03(\v2\x1c.rackswarm.tracker.v1.RereadR\arereads\x12/\n" +
 	"\x13confirmation_number\x18h \x01(\x04R\x12confirmationNumber\x12F\n" +
-	"\rdial_requests\x18x \x03(\v2!.rackswarm.tracker.v1.DialRequestR\fdialRequests\"A\n" +
+	"\rdial_requests\x18x \x03(\v2!.rackswarm.tracker.v1.DialRequestR\fdialRequests\"n\n" +
 	"\x06Reread\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\"Q\n" +
+	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12+\n" +
+	"\x11precedes_deletion\x18\x03 \x01(\bR\x10precedesDeletion\"Q\n" +
 	"\fRereadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tis_intact\x18\x02 \x01(\bR\bisIntact\x12\x14\n" +

@@ -30,6 +30,7 @@ func newOriginRole(n *node) originRole {
 		},
 	})
 	created.Register(n.server, n.routes)
+	n.session.SetRereadFunc(created.RereadCopy)
 	n.deltas.RegisterPlanning(n.routes)
 	n.server.AllowPublishers(replica.HoldingsPaths...)
 	n.server.AllowPublishers(delta.PlanningPaths...)

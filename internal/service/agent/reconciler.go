@@ -51,7 +51,7 @@ func newReconciler(n *node) *reconciler {
 		return n.store.ListStoredPieces(manifestDigest)
 	}
 	config.ListUnchecked = n.store.ListUnchecked
-	config.ListOriginHolders = func(ctx context.Context, manifestDigest manifest.Digest) ([]string, error) {
+	config.ListOriginHolders = func(ctx context.Context, manifestDigest manifest.Digest) (intactNames, rereadingNames []string, err error) {
 		return trackerclient.NewClient(n.session.ListTrackerAddresses(), n.dialer).ListOriginHolders(ctx, manifestDigest)
 	}
 	replicas := replica.NewSet(config)

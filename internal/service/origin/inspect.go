@@ -38,6 +38,11 @@ func (c Config) forwardReread(ctx context.Context, nodeName string, reread repli
 	return false, fmt.Errorf("unknown node %q", nodeName)
 }
 
+// RereadCopy implements trackerclient.RereadFunc.
+func (o *Origin) RereadCopy(ctx context.Context, manifestDigest manifest.Digest, precedesDeletion bool) (isIntact bool, err error) {
+	return o.replicas.RereadCopy(ctx, manifestDigest, precedesDeletion)
+}
+
 // HasRelease reports whether the origin stores the manifest with digest.
 func (o *Origin) HasRelease(digest manifest.Digest) bool {
 	_, err := o.findView(digest)

@@ -100,8 +100,11 @@ func RegisterForwarder(routes *http.ServeMux, forwardReread rereadFunc) (paths [
 	return []string{rereadPath, holdingsPath}
 }
 
-// RereadCopy implements trackerclient.RereadFunc. Only a rollback asks through a tracker.
-func (s *Set) RereadCopy(ctx context.Context, manifestDigest manifest.Digest) (isIntact bool, err error) {
+// RereadCopy implements trackerclient.RereadFunc.
+func (s *Set) RereadCopy(ctx context.Context, manifestDigest manifest.Digest, precedesDeletion bool) (isIntact bool, err error) {
+	if precedesDeletion {
+		return s.rereads.waitForReread(ctx, manifestDigest)
+	}
 	return s.handleReread(ctx, "", Reread{ManifestDigest: manifestDigest, PrecedesRollback: true})
 }
 

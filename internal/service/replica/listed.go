@@ -83,7 +83,7 @@ func (s *Set) CheckDeletion(ctx context.Context, manifestDigest manifest.Digest)
 		"start an origin with room for it, or run `rackswarm releases delete %s%s`", name, name, flags)
 }
 
-// findOriginCopy asks the origins. For those that do not answer, a server relies on their reports to the trackers.
+// findOriginCopy asks the origins. A server has the trackers ask those that do not answer.
 func (s *Set) findOriginCopy(ctx context.Context, manifestDigest manifest.Digest) (evidence copyEvidence) {
 	var mutex sync.Mutex
 	var answeredNames []string
@@ -105,11 +105,15 @@ func (s *Set) findOriginCopy(ctx context.Context, manifestDigest manifest.Digest
 	}
 	ctx, cancel = context.WithTimeout(ctx, holdingsTimeout)
 	defer cancel()
-	names, _ := s.config.ListOriginHolders(ctx, manifestDigest) // Without an answer, the copy stays.
-	if len(record.SubtractNames(names, answeredNames)) > 0 {
+	intactNames, rereadingNames, _ := s.config.ListOriginHolders(ctx, manifestDigest) // Without an answer, the copy stays.
+	switch {
+	case len(record.SubtractNames(intactNames, answeredNames)) > 0:
 		return evidenceIntact
+	case len(record.SubtractNames(rereadingNames, answeredNames)) > 0:
+		return evidenceRereading
+	default:
+		return evidence
 	}
-	return evidence
 }
 
 // evaluateAnswer disregards a copy that its origin might delete before this node deletes its own.

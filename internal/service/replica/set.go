@@ -66,7 +66,7 @@ type Config struct {
 	// RetainedReleaseCount is --retain-releases. If it is zero, no listed release is retention.Entry.IsSurplus.
 	RetainedReleaseCount int
 	// ListOriginHolders, which an origin does not need, is that of trackerclient.Client.
-	ListOriginHolders func(ctx context.Context, manifestDigest manifest.Digest) (nodeNames []string, err error)
+	ListOriginHolders func(ctx context.Context, manifestDigest manifest.Digest) (intactNames, rereadingNames []string, err error)
 	// BasePinDuration is how long a delta base outlasts the download that needed it. Zero
 	// keeps it while the record names that release.
 	BasePinDuration time.Duration

@@ -14,8 +14,8 @@ import (
 const (
 	// maxRereadAge is how long one reread of an origin's copy answers the nodes that would delete theirs.
 	maxRereadAge = time.Hour
-	// maxRereadWait is how long such an answer waits for the read. It is below holdingsTimeout.
-	maxRereadWait = 2 * time.Second
+	// MaxRereadWait is how long such an answer waits for the read. It is below holdingsTimeout.
+	MaxRereadWait = 2 * time.Second
 	// demandDuration is how long IsDemanded holds after a question, which a waiting node repeats.
 	demandDuration = 3 * passInterval
 	// maxQueuedRereadCount limits the rereads that wait for their turn.
@@ -87,22 +87,31 @@ func (s *Set) IsDemanded(manifestDigest manifest.Digest) bool {
 	return time.Since(s.rereads.demandTimes[manifestDigest]) < demandDuration
 }
 
+// waitForReread returns the result of a read of the release with manifestDigest within maxRereadAge. The read outlasts ctx.
+func (t *rereadTable) waitForReread(ctx context.Context, manifestDigest manifest.Digest) (isIntact bool, err error) {
+	var done <-chan struct{} // nil while too many reads are queued
+	reread := t.startReread(manifestDigest)
+	if reread != nil {
+		done = reread.done
+	}
+	select {
+	case <-done:
+		return reread.isIntact, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
 // applyReread implements replicapb.HoldingsRequest.NeedsReread for holdings, which have manifestDigest.
 func (s *Set) applyReread(ctx context.Context, manifestDigest manifest.Digest, holdings []*replicapb.Holding) {
 	if !holdings[0].GetIsComplete() {
 		s.rereads.recordDemand(manifestDigest)
 		return
 	}
-	isDone, reread := false, s.rereads.startReread(manifestDigest)
-	if reread != nil {
-		select {
-		case <-reread.done:
-			isDone = true
-		case <-time.After(maxRereadWait):
-		case <-ctx.Done():
-		}
-	}
+	ctx, cancel := context.WithTimeout(ctx, MaxRereadWait)
+	defer cancel()
+	isIntact, err := s.rereads.waitForReread(ctx, manifestDigest)
 	for _, holding := range holdings {
-		holding.IsComplete, holding.IsUnchecked = isDone && reread.isIntact, !isDone
+		holding.IsComplete, holding.IsUnchecked = isIntact, err != nil
 	}
 }

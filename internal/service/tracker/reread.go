@@ -20,8 +20,12 @@ func (t *Tracker) registerRereads(server *transport.Server, operatorRoutes *http
 	server.AllowPublishers(holders.RegisterForwarder(operatorRoutes, t.forwardReread)...)
 }
 
-// forwardReread uses the node's stream, since a firewall may admit no tracker to a server.
 func (t *Tracker) forwardReread(ctx context.Context, nodeName string, reread holders.Reread) (isIntact bool, err error) {
+	return t.requestReread(ctx, nodeName, &trackerpb.Reread{ManifestDigest: reread.ManifestDigest[:]})
+}
+
+// requestReread sets the ID of request. It uses the node's stream, since a firewall may admit no tracker to a node.
+func (t *Tracker) requestReread(ctx context.Context, nodeName string, request *trackerpb.Reread) (isIntact bool, err error) {
 	id, results := rand.Uint64(), make(chan *trackerpb.RereadResult, 1)
 	t.rereadResults.Store(id, results)
 	defer t.rereadResults.Delete(id)
@@ -29,7 +33,8 @@ func (t *Tracker) forwardReread(ctx context.Context, nodeName string, reread hol
 	if asked == nil || !asked.hello.GetAnswersRereads() {
 		return false, fmt.Errorf("node %q has no stream that accepts a reread", nodeName)
 	}
-	t.sendReread(asked, &trackerpb.Reread{Id: id, ManifestDigest: reread.ManifestDigest[:]})
+	request.Id = id
+	t.sendReread(asked, request)
 	defer t.sendReread(asked, &trackerpb.Reread{Id: id})
 	for t.findLiveSession(nodeName) == asked {
 		select {

@@ -8,7 +8,7 @@ import (
 )
 
 // RereadFunc answers a trackerpb.Reread. It is called concurrently.
-type RereadFunc func(ctx context.Context, manifestDigest manifest.Digest) (isIntact bool, err error)
+type RereadFunc func(ctx context.Context, manifestDigest manifest.Digest, precedesDeletion bool) (isIntact bool, err error)
 
 // SetRereadFunc precedes Run. Without it, the trackers forward no reread to the node.
 func (s *Session) SetRereadFunc(rereadCopy RereadFunc) { s.rereadCopy = rereadCopy }
@@ -40,7 +40,7 @@ func (r *rereadRunner) applyRequests(ctx context.Context, requests []*trackerpb.
 }
 
 func (r *rereadRunner) runReread(ctx context.Context, request *trackerpb.Reread) {
-	isIntact, err := r.rereadCopy(ctx, manifest.Digest(request.GetManifestDigest()))
+	isIntact, err := r.rereadCopy(ctx, manifest.Digest(request.GetManifestDigest()), request.GetPrecedesDeletion())
 	result := &trackerpb.RereadResult{Id: request.GetId(), IsIntact: isIntact}
 	if err != nil {
 		result.Error = err.Error()
