@@ -4,8 +4,12 @@
 
 **How it showed.** In a fleet of 37 nodes, three servers without hooks had lost every link but that to one other server. They received the record of a 100 kB release after 9 to 188 s, and opened the release after 38 s to over 240 s. The released version is slow too. With 11 nodes, it took 15 s.
 
-**Cause.** A peer that has a tracker offers no record. The server's periodic exchange (`selectPeriodicTargets`) samples random peers, and prefers neither the last that has answered nor a known relay. The further wait for the manifest was not traced.
+**Cause.** A peer that has a tracker offers no record. The server's periodic exchange sampled random peers, and so did its search for a relay of the confirmation.
 
-**Open.** No fix was attempted. [The search for a relay](late-server-seldom-asked-the-only-relay.md) covers only the confirmation of the switch. Repeating the exchange with the last peer that has answered would probably shorten the wait for every record but the first.
+**Fix.** After a round in which no other peer has answered, the server repeats the last one that has. If that is silent too, it tries every peer in turn, with 4 more in each round, up to 32. The confirmation asks the same peer.
 
-**Test.** The expected failure `TestServerWithOneReachablePeerReceivesEachRecordWithinAMinute` shows the wait for the record: in ten runs with 40 nodes, 77 to 90 of 99 records took over a minute.
+**Result.** Measured in the same fleet on loaded cores, for two releases in a row. With only the change to the gossip, the three servers had the first record within 5 s, but switched after 38 s, 58 s and over 150 s. With both, they switched after 15 to 23 s, and for the second release after 5 to 7 s.
+
+**Cost.** A server that reaches no peer dials 34 in each round of 4 s instead of 9. The first search takes up to 80 s among 480 nodes (calculated); it starts when the links fail, not at the next command.
+
+**Tests.** `TestServerWithOneReachablePeerReceivesEachRecordWithinAMinute`, `TestServerWithOneReachablePeerAsksItForAConfirmationInTheFirstRound`.

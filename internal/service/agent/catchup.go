@@ -41,7 +41,7 @@ func (g *gossip) catchUp(ctx context.Context) {
 		g.continuity.MarkConfirmed()
 	}
 	if hadRecord && time.Since(startedAt) > slowCatchUpTime {
-		for _, peer := range g.peers.selectPeriodicTargets(0) {
+		for _, peer := range g.peers.selectPeriodicTargets() {
 			g.exchangeRecords(ctx, peer)
 		}
 	}

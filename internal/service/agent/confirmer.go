@@ -183,13 +183,13 @@ func (c *confirmer) runRound(ctx context.Context, number uint64, relayLimit uint
 }
 
 // selectRelays returns the last relay, and random peers inside and outside the rack. Only the first in a sequence
-// asks several, and the origins, so that a fleet without a majority does not multiply its requests.
+// asks several, an origin and the last peer that has answered gossip, so that a fleet without a majority does not multiply its requests.
 func (c *confirmer) selectRelays(relayLimit uint32) (addresses []string) {
 	rackPeers, remotePeers := c.peers.listPeers()
 	peers := samplePeers(slices.Concat(rackPeers, remotePeers), 1)
 	if relayLimit == maxRelayLimit {
 		origins := slices.DeleteFunc(slices.Concat(rackPeers, remotePeers), func(peer topology.Member) bool { return !peer.IsOrigin })
-		peers = slices.Concat(samplePeers(origins, 1), samplePeers(rackPeers, 2), samplePeers(remotePeers, 1))
+		peers = slices.Concat(samplePeers(origins, 1), samplePeers(rackPeers, 2), samplePeers(remotePeers, 1), c.peers.search.listResponders())
 	}
 	for _, peer := range peers {
 		addresses = append(addresses, peer.Address)

@@ -89,7 +89,6 @@ func (g *gossip) run(ctx context.Context) {
 	changed := g.ledger.WatchChanges()
 	timer := time.NewTimer(addJitter(gossipInterval))
 	defer timer.Stop()
-	var unansweredRoundCount atomic.Int32
 	for {
 		var targets []topology.Member
 		select {
@@ -104,7 +103,7 @@ func (g *gossip) run(ctx context.Context) {
 			timer.Reset(addJitter(gossipInterval))
 			g.ledger.RetryStore()
 			if !g.session.IsConnected() || len(g.ledger.ListForks()) > 0 || rand.N(connectedGossipInterval) < gossipInterval {
-				targets = g.peers.selectPeriodicTargets(int(unansweredRoundCount.Add(1)) - 1)
+				targets = g.peers.search.startRound()
 			}
 			if !g.session.IsConnected() { // A node that has joined since may be the only one with a tracker.
 				targets = append(targets, samplePeers(g.listUnlistedPeers(), 1)...)
@@ -113,7 +112,7 @@ func (g *gossip) run(ctx context.Context) {
 		for _, target := range targets {
 			exchanges.Go(func() {
 				if g.exchangeRecords(ctx, target) != nil {
-					unansweredRoundCount.Store(0)
+					g.peers.search.recordAnswer(target)
 				}
 			})
 		}

@@ -20,8 +20,6 @@ const (
 	rackOfferCount = 24
 	// rackExchangeCount is the mean number of periodic exchanges per interval that a rack makes with other racks.
 	rackExchangeCount = 3
-	// maxPeriodicRackPeerCount bounds the rack peers of one periodic round.
-	maxPeriodicRackPeerCount = 8
 )
 
 // peerDirectory holds the current membership and selects gossip peers. Each
@@ -30,6 +28,7 @@ type peerDirectory struct {
 	selfName string
 	onFleet  func(*topology.Fleet)
 	loaded   chan struct{} // closed by the first setFleet, which brings the persisted peer list
+	search   peerSearch
 
 	mutex     sync.Mutex // serializes writers
 	fleet     atomic.Pointer[topology.Fleet]
@@ -41,6 +40,7 @@ type peerDirectory struct {
 func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peerDirectory {
 	directory := &peerDirectory{selfName: self.Name, onFleet: onFleet, loaded: make(chan struct{})}
 	directory.fleet.Store(topology.NewFleet([]topology.Member{self}, nil))
+	directory.search.peers = directory
 	return directory
 }
 
@@ -114,10 +114,9 @@ func (d *peerDirectory) selectOfferTargets() []topology.Member {
 }
 
 // selectPeriodicTargets returns one rack peer, and this node's share of the rack's remote exchanges.
-// It adds a rack peer for each of the last unansweredRoundCount rounds, up to maxPeriodicRackPeerCount.
-func (d *peerDirectory) selectPeriodicTargets(unansweredRoundCount int) []topology.Member {
+func (d *peerDirectory) selectPeriodicTargets() []topology.Member {
 	rackPeers, remotePeers := d.listPeers()
-	return slices.Concat(samplePeers(rackPeers, min(1+unansweredRoundCount, maxPeriodicRackPeerCount)), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(rackPeers)+1)))
+	return slices.Concat(samplePeers(rackPeers, 1), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(rackPeers)+1)))
 }
 
 // listPeers returns the other members of this rack, ordered by name, and the members of other racks.
