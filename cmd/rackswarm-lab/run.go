@@ -18,7 +18,7 @@ import (
 
 // scenarioFlags select a scenario and override its settings.
 type scenarioFlags struct {
-	Scenario string `arg:"" help:"A built-in scenario, random/SEED for a generated network, or a path ending in .toml."`
+	Scenario string `arg:"" help:"A built-in scenario, random/SEED or mix/SEED for a generated one, or a path ending in .toml."`
 
 	Profile           string   `group:"Scenario" help:"Take the topology and release from this profile: wide, long, full-rate, thousand, quick or a path."`
 	UplinkRate        string   `group:"Scenario" help:"Rack uplink rate, such as 10Mbit. Site links default to twice this."`

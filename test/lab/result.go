@@ -89,6 +89,7 @@ func (r *Result) WriteReport(output io.Writer) error {
 	fmt.Fprintf(&report, "%s: %s, %d servers in %d racks, %d sites (%s), origin at %s\n", r.Scenario.Name,
 		fleet.Distributor, r.ServerCount, len(topology.BuildLayout().Racks),
 		topology.Sites, cmp.Or(strings.Join(topology.SiteLinks, " "), topology.SiteGraph), topology.Origin)
+	fmt.Fprintln(&report, r.Scenario.Description)
 	hardware := fmt.Sprintf("%s, %d cores", fleet.Storage, runtime.NumCPU())
 	if r.MachineCount > 0 {
 		hardware = fmt.Sprintf("%d machines", r.MachineCount)

@@ -3,7 +3,6 @@ package network
 import (
 	"errors"
 	"fmt"
-	"os/exec"
 	"strings"
 	"time"
 )
@@ -58,15 +57,8 @@ func (n *Namespace) filterForwarding(rack *Switch, rules []string) error {
 	if len(rules) == 0 {
 		return nil
 	}
-	command := exec.Command("nft", "--file", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf("table ip rack%d {\nchain impair {\ntype filter hook forward priority 0\n%s\n}\n}\n",
-		rack.subnet[1], strings.Join(rules, "\n")))
-	return n.Run(func() error {
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("add loss or policers to %s with nftables: %w: %s", rack.Name, err, output)
-		}
-		return nil
-	})
+	return n.applyRules("loss or policers for "+rack.Name,
+		fmt.Sprintf("table ip rack%d {\nchain impair {\ntype filter hook forward priority 0\n%s\n}\n}\n", rack.subnet[1], strings.Join(rules, "\n")))
 }
 
 // InstallImpairments applies Config.Impairments. Call it after adding the last host. Policers precede a rack's

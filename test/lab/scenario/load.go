@@ -44,7 +44,7 @@ func ListNames() ([]string, error) {
 }
 
 // Load reads the built-in scenario called name, or the file name if that ends in
-// ".toml", or generates the network that RandomPrefix or TargetPrefix and a seed name. A non-empty profile replaces the scenario's own. Each override is a TOML document.
+// ".toml", or generates the network that RandomPrefix, MixPrefix or TargetPrefix and a seed name. A non-empty profile replaces the scenario's own. Each override is a TOML document.
 func Load(name, profile string, overrides ...string) (*Scenario, error) {
 	var own Scenario
 	if err := own.applyFile(name); err != nil {
@@ -90,7 +90,7 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 }
 
 func (s *Scenario) applyFile(name string) error {
-	generators := map[string]func(uint64){RandomPrefix: s.generateRollout}
+	generators := map[string]func(uint64){RandomPrefix: s.generateRollout, MixPrefix: s.generateMix}
 	for shapeName, shape := range targetShapes {
 		generators[TargetPrefix+shapeName] = func(seed uint64) { s.generateTarget(shape, seed) }
 	}

@@ -65,6 +65,8 @@ type Topology struct {
 	DialOutOnly []string `toml:"dial_out_only" json:"dial_out_only,omitempty"`
 	// RejectsDials makes their firewalls send a reset instead of dropping the packet.
 	RejectsDials bool `toml:"rejects_dials" json:"rejects_dials,omitempty"`
+	// TranslatesAddresses gives the connections that leave a site of DialOutOnly the address of its router.
+	TranslatesAddresses bool `toml:"translate_addresses" json:"translate_addresses,omitempty"`
 	// HidesRouters resets the TTL of every packet, as a bridged network or a tunnel appears to its hosts.
 	HidesRouters bool `toml:"hide_routers" json:"hide_routers,omitempty"`
 

@@ -21,5 +21,10 @@ func (t *Testbed) installFirewalls() (err error) {
 			}
 		}
 	}
+	for _, site := range t.Network.Sites {
+		if topology.TranslatesAddresses && scenario.MatchName(topology.DialOutOnly, site.Name) {
+			err = errors.Join(err, site.TranslateAddresses())
+		}
+	}
 	return err
 }
