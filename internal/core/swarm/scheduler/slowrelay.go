@@ -107,9 +107,8 @@ func (s *Scheduler) startRelayTrial(c *content, relay *groupContent, start, curr
 	if !relay.mayBeSlow() || relayRate <= 0 || (retrialFactor*relayRate > m.clearedRate && current.relayCount < retrialFactor*m.clearedCount) {
 		return
 	}
-	countLead := func(state *groupContent) float64 {
-		return float64(state.Pieces.DifferenceCardinality(c.advertised.Pieces))
-	}
+	// A seed gives its own site other pieces than the next, so only the number of pieces shows a lead.
+	countLead := func(state *groupContent) float64 { return float64(state.Pieces.Count()) - current.ownCount }
 	minLeadCount := max(minLeadFactor*max(countLead(relay), current.relayCount-start.relayCount), minLeadPieceCount)
 	beyond := slices.DeleteFunc(slices.Clone(c.sites), func(state *groupContent) bool {
 		return state.isNearest || state.site.siteName == relay.site.siteName || state.site.getFirstHopName() != relay.site.getFirstHopName()
