@@ -155,3 +155,13 @@ func (f *Fleet) ListRackMembers(location Location) []Member { return f.byRack[lo
 func (f *Fleet) AreLinked(a, b string) bool {
 	return len(f.links) == 0 || slices.Contains(f.links, SiteLink{a, b}) || slices.Contains(f.links, SiteLink{b, a})
 }
+
+// FindRemoteSite returns the site of a member at address that is not in ownSite, or "". Its time is linear in the fleet's size.
+func (f *Fleet) FindRemoteSite(ownSite, address string) string {
+	for _, member := range f.members {
+		if member.Address == address && member.Site != ownSite {
+			return member.Site
+		}
+	}
+	return ""
+}

@@ -171,6 +171,7 @@ func (n *node) createComponents() (err error) {
 	n.server, n.routes = transport.NewServer(config.Credentials, config.Logger), http.NewServeMux()
 	n.server.HandleHTTP(n.routes)
 	n.dialBack = transport.NewDialBack(n.dialer, n.server, func(address, token string) { n.session.RequestDial(n.peers.getFleet(), address, token) })
+	n.dialBack.FindRemoteSite = func(address string) string { return n.peers.getFleet().FindRemoteSite(config.Self.Site, address) }
 	n.peerDialer = n.dialBack.NewDialer()
 	n.exchange = exchange.New(exchange.Config{
 		Self: config.Self, Dialer: n.peerDialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,

@@ -36,6 +36,10 @@ const (
 // protocol, and the peer passes the connection to that handler. TLS is mutual, so neither side can tell
 // the result from a direct connection. A DialBack is safe for concurrent use.
 type DialBack struct {
+	// FindRemoteSite may be replaced before the first dial. It returns the site of the node at address, or "" for this node's own.
+	// The first dial to a node then expects the firewall that the latest of its site has had.
+	FindRemoteSite func(address string) string
+
 	direct      *Dialer
 	server      *Server
 	sendRequest func(address, token string)
@@ -45,12 +49,14 @@ type DialBack struct {
 	mutex            sync.Mutex
 	targetsByAddress map[string]*dialBackTarget
 	targetsByToken   map[string]*dialBackTarget
+	targetsBySite    map[string]*dialBackTarget // the latest that has dialed back, until a direct dial to its site succeeds
 }
 
 type dialBackRequest struct{ address, token string }
 
 // A dialBackTarget is an address to which a direct dial has failed or been slow. DialBack.mutex guards it.
 type dialBackTarget struct {
+	site     string
 	token    string
 	arrivals chan *Conn
 	limiter  *rate.Limiter // of the requests, unless hasDialedBack
@@ -65,7 +71,8 @@ type dialBackTarget struct {
 func NewDialBack(direct *Dialer, server *Server, sendRequest func(address, token string)) *DialBack {
 	b := &DialBack{
 		direct: direct, server: server, sendRequest: sendRequest, requests: make(chan dialBackRequest, maxQueuedDialBackCount),
-		targetsByAddress: map[string]*dialBackTarget{}, targetsByToken: map[string]*dialBackTarget{},
+		targetsByAddress: map[string]*dialBackTarget{}, targetsByToken: map[string]*dialBackTarget{}, targetsBySite: map[string]*dialBackTarget{},
+		FindRemoteSite: func(string) string { return "" },
 	}
 	server.HandleStream(dialBackProtocol, b.acceptConnection)
 	return b
@@ -143,7 +150,9 @@ func (b *DialBack) acceptConnection(ctx context.Context, conn *Conn) {
 		b.mutex.Unlock()
 		return
 	}
-	target.hasDialedBack = true
+	if target.hasDialedBack = true; target.site != "" {
+		b.targetsBySite[target.site] = target
+	}
 	b.mutex.Unlock()
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -217,6 +226,12 @@ func (b *DialBack) dialStream(ctx context.Context, dialer *Dialer, address, prot
 func (b *DialBack) getRequestDelay(address string) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.targetsByAddress[address] == nil && len(b.targetsBySite) > 0 {
+		if neighbor := b.targetsBySite[b.FindRemoteSite(address)]; neighbor != nil {
+			target := b.ensureTarget(address)
+			target.hasDialedBack, target.rejectsDials = neighbor.hasDialedBack, neighbor.rejectsDials
+		}
+	}
 	if target := b.targetsByAddress[address]; target != nil && target.hasDialedBack {
 		return 0
 	}
@@ -251,7 +266,10 @@ func (b *DialBack) ensureTarget(address string) *dialBackTarget {
 		isExpired := func(_ string, target *dialBackTarget) bool { return time.Since(target.usedAt) > dialBackExpiry }
 		maps.DeleteFunc(b.targetsByAddress, isExpired)
 		maps.DeleteFunc(b.targetsByToken, isExpired)
-		target := &dialBackTarget{token: rand.Text(), arrivals: make(chan *Conn), limiter: rate.NewLimiter(rate.Every(dialBackTimeout), dialBackBurstCount), usedAt: time.Now()}
+		target := &dialBackTarget{
+			site: b.FindRemoteSite(address), token: rand.Text(), arrivals: make(chan *Conn),
+			limiter: rate.NewLimiter(rate.Every(dialBackTimeout), dialBackBurstCount), usedAt: time.Now(),
+		}
 		b.targetsByAddress[address], b.targetsByToken[target.token] = target, target
 	}
 	return b.targetsByAddress[address]
@@ -263,5 +281,6 @@ func (b *DialBack) forgetTarget(address string) {
 	if target := b.targetsByAddress[address]; target != nil {
 		delete(b.targetsByAddress, address)
 		delete(b.targetsByToken, target.token)
+		delete(b.targetsBySite, target.site)
 	}
 }

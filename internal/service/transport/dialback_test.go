@@ -67,6 +67,26 @@ func TestRejectedDialFailsAtOnceAndALaterOneUsesARequestedConnection(t *testing.
 	}, time.Minute, 10*time.Millisecond)
 }
 
+func TestFirstDialExpectsTheFirewallOfItsSite(t *testing.T) {
+	t.Parallel()
+	dialer, _ := startDialBackPair(t, credentialstest.NewFleet(t))
+	const neighborAddress, otherAddress = "127.0.0.1:2", "127.0.0.1:3"
+	dialer.dialBack.FindRemoteSite = func(address string) string {
+		return map[string]string{blockedAddress: "fra", neighborAddress: "fra", otherAddress: "ams"}[address]
+	}
+	dialer.dialBack.direct.tcp.Control = func(string, string, syscall.RawConn) error { return syscall.ECONNREFUSED }
+	_, err := dialer.DialStream(t.Context(), blockedAddress, testProtocol)
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+	require.Eventually(t, func() bool { return dialer.dialBack.getRequestDelay(blockedAddress) == 0 }, time.Minute, 10*time.Millisecond)
+
+	conn, err := dialer.DialStream(t.Context(), neighborAddress, testProtocol)
+	require.NoError(t, err)
+	require.NoError(t, exchangeMessage(conn))
+	require.NoError(t, conn.Close())
+	_, err = dialer.DialStream(t.Context(), otherAddress, testProtocol)
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+}
+
 func TestRequestsToAPeerThatAnswersNoneAreLimited(t *testing.T) {
 	t.Parallel()
 	fleet, requestCount := credentialstest.NewFleet(t), 0
