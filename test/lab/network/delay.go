@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,8 +23,6 @@ const (
 	delayQueueCount = 7
 	// jitterInterval is the time between two independent values of a varying delay. It exceeds any jitter, so frames keep their order.
 	jitterInterval = 200 * time.Millisecond
-	// The IPv4 addresses of a frame follow the virtio header, the Ethernet header and 12 bytes.
-	addressesOffset, addressesBytes = 10 + ethernetHeaderBytes + 12, 8
 )
 
 // delayLine joins two tap devices and holds each frame for a time. It
@@ -57,12 +54,13 @@ func (m delayModel) computeDelay(now time.Time) time.Duration {
 	return m.base + time.Duration(float64(m.jitter)*((1-fraction)*drawShare(index)+fraction*drawShare(index+1)))
 }
 
-// createDelayedPair is like createVethPair with a one-way delay.
-func (n *Network) createDelayedPair(local, remote *Namespace, name string, delay time.Duration) (localEnd, remoteEnd *device, err error) {
+// createDelayedPair is like createVethPair between two sites, with a one-way delay and the configured loss.
+func (n *Network) createDelayedPair(sites [2]*Switch, name string, delay time.Duration) (localEnd, remoteEnd *device, err error) {
 	line := new(delayLine)
 	n.delayLines = append(n.delayLines, line)
 	var ends [2]*device
-	for index, namespace := range []*Namespace{local, remote} {
+	for index, site := range sites {
+		namespace := site.bridge.namespace
 		if line.taps[index], err = openTap(namespace, name); err != nil {
 			return nil, nil, fmt.Errorf("create tap device %s: %w", name, err)
 		}
@@ -74,7 +72,8 @@ func (n *Network) createDelayedPair(local, remote *Namespace, name string, delay
 		}
 	}
 	for index, tap := range line.taps {
-		line.forwardFrames(tap, line.taps[1-index], delayModel{delay, n.config.Impairments.SiteJitter, uint64(2*len(n.delayLines) + index), time.Now()})
+		model := delayModel{delay, n.config.Impairments.SiteJitter, uint64(2*len(n.delayLines) + index), time.Now()}
+		line.forwardFrames(tap, line.taps[1-index], model, lossModel{n.config.Impairments.SiteLoss, sites[1-index].subnet[0]})
 	}
 	return ends[0], ends[1], nil
 }
@@ -104,7 +103,7 @@ func openTap(namespace *Namespace, name string) (tap *os.File, err error) {
 }
 
 // forwardFrames starts the goroutines of one direction, which end when source is closed.
-func (l *delayLine) forwardFrames(source, destination *os.File, model delayModel) {
+func (l *delayLine) forwardFrames(source, destination *os.File, model delayModel, loss lossModel) {
 	var queues [delayQueueCount]chan delayedFrame
 	for index := range queues {
 		queues[index] = make(chan delayedFrame, maxDelayedFrameCount)
@@ -123,7 +122,8 @@ func (l *delayLine) forwardFrames(source, destination *os.File, model delayModel
 			}
 			queue := queues[crc32.ChecksumIEEE(buffer[addressesOffset:][:addressesBytes])%delayQueueCount]
 			now := time.Now()
-			queue <- delayedFrame{data: slices.Clone(buffer[:size]), dueAt: now.Add(model.computeDelay(now))}
+			dueAt := now.Add(model.computeDelay(now))
+			loss.applyLoss(buffer[:size], func(data []byte) { queue <- delayedFrame{data, dueAt} })
 		}
 		for _, queue := range &queues {
 			close(queue)

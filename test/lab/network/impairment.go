@@ -14,7 +14,7 @@ const (
 	lossResolution = 1_000_000
 )
 
-// Impairments drop or delay packets on their way into each rack. Dropping needs the nft program.
+// Impairments drop or delay packets on their way into each rack. Policers, and loss on separate machines, need the nft program.
 type Impairments struct {
 	// SiteLoss is the probability that a packet from another site is dropped.
 	SiteLoss float64
@@ -61,23 +61,18 @@ func (n *Namespace) filterForwarding(rack *Switch, rules []string) error {
 		fmt.Sprintf("table ip rack%d {\nchain impair {\ntype filter hook forward priority 0\n%s\n}\n}\n", rack.subnet[1], strings.Join(rules, "\n")))
 }
 
-// InstallImpairments applies Config.Impairments. Call it after adding the last host. Policers precede a rack's
+// InstallImpairments applies the policers of Config.Impairments. Call it after adding the last host. They precede a rack's
 // uplink, so that their drops use none of it. The devices that feed a rule send single segments, so that
 // it drops one packet and not an offloaded batch.
 func (n *Network) InstallImpairments() (err error) {
 	impairments := n.config.Impairments
-	var segmenting []*device
+	if impairments.ConnectionRate == 0 && impairments.HostPairRate == 0 {
+		return nil
+	}
 	for _, rack := range n.Racks {
-		policerRules, lossRules := impairments.buildPolicerRules(rack, frameBytes-ethernetHeaderBytes), impairments.buildLossRules(rack)
-		err = errors.Join(err, rack.Uplink.a.namespace.filterForwarding(rack, policerRules), rack.Uplink.b.namespace.filterForwarding(rack, lossRules))
-		if len(lossRules) > 0 {
-			segmenting = append(segmenting, rack.Uplink.a)
-		}
+		err = errors.Join(err, rack.Uplink.a.namespace.filterForwarding(rack, impairments.buildPolicerRules(rack, frameBytes-ethernetHeaderBytes)))
 	}
-	if impairments.ConnectionRate > 0 || impairments.HostPairRate > 0 {
-		segmenting = append(segmenting, n.listSiteRouterPeers()...)
-	}
-	for _, sender := range segmenting {
+	for _, sender := range n.listSiteRouterPeers() {
 		err = errors.Join(err, sender.namespace.netlink.LinkSetGSOMaxSegs(sender.link, 1))
 	}
 	return err

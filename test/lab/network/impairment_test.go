@@ -1,7 +1,9 @@
 package network
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -46,10 +48,32 @@ func countDeliveredDatagrams(t *testing.T, from, to *Host, datagramCount int) (d
 
 func TestLossDropsOnlyPacketsFromOtherSites(t *testing.T) {
 	const datagramCount = 100
-	ring := buildImpairedRing(t, Impairments{SiteLoss: 0.5})
+	ring := buildConfiguredRing(t, Config{Impairments: Impairments{SiteLoss: 0.5}}, 0)
 	local, remote := ring.Racks[0].Hosts, ring.Racks[1].Hosts
 	require.Equal(t, datagramCount, countDeliveredDatagrams(t, local[0], local[1], datagramCount))
 	require.InDelta(t, datagramCount/2, countDeliveredDatagrams(t, local[0], remote[0], datagramCount), 30, "six standard deviations")
+}
+
+func TestLossDropsSingleSegmentsOfABatch(t *testing.T) {
+	const segmentBytes, headerBytes = 4, tcpOffset + 20
+	frame := append(make([]byte, headerBytes), "aaaabbbbccccddddee"...)
+	binary.NativeEndian.PutUint16(frame[segmentSizeOffset:], segmentBytes)
+	frame[tcpLengthOffset], frame[tcpFlagsOffset] = 5<<4, tcpFinishFlag
+	var actual []string
+	segmentIndex := -1
+	dropSegments(frame, func() bool { segmentIndex++; return segmentIndex == 0 || segmentIndex == 3 }, func(run []byte) {
+		require.Equal(t, len(run)-ipOffset, int(binary.BigEndian.Uint16(run[ipLengthOffset:])))
+		actual = append(actual, fmt.Sprintf("%s at %d, flags %d", run[headerBytes:], binary.BigEndian.Uint32(run[sequenceOffset:]), run[tcpFlagsOffset]))
+	})
+	require.Equal(t, []string{"bbbbcccc at 4, flags 0", "ee at 16, flags 1"}, actual)
+}
+
+func TestKernelAcceptsTheRemainsOfABatch(t *testing.T) {
+	ring := buildConfiguredRing(t, Config{Impairments: Impairments{SiteLoss: 0.02}}, 0)
+	traffic := transfer(t, ring, ring.Racks[0].Hosts[0], ring.Racks[1].Hosts[0])
+	resentBytes := traffic["s0:s1"].Forward.PayloadBytes - transferBytes
+	require.Positive(t, resentBytes)
+	require.Less(t, resentBytes, int64(transferBytes/8), "a loss of 2%% must not take the rest of each batch with it")
 }
 
 func TestPolicerLimitsTheRateBeforeTheUplink(t *testing.T) {

@@ -203,8 +203,8 @@ func (n *Network) joinRouters(name string, a, b *Switch, bitsPerSecond int64, ro
 	deviceName := strings.ReplaceAll(name, ":", "_")
 	var endA, endB *device
 	var err error
-	if roundTrip > 0 {
-		endA, endB, err = n.createDelayedPair(a.bridge.namespace, b.bridge.namespace, deviceName, roundTrip/2)
+	if roundTrip > 0 || a.Site != b.Site && n.config.Impairments.SiteLoss > 0 {
+		endA, endB, err = n.createDelayedPair([2]*Switch{a, b}, deviceName, roundTrip/2)
 	} else {
 		endA, endB, err = createVethPair(a.bridge.namespace, deviceName, b.bridge.namespace, deviceName)
 	}

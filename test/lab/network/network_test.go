@@ -19,10 +19,16 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // buildRing returns three sites in a ring, each with one rack of two hosts.
 func buildRing(t *testing.T, rackPoolRate int64, roundTrip time.Duration) *Network {
 	t.Helper()
+	return buildConfiguredRing(t, Config{RackPoolRate: rackPoolRate}, roundTrip)
+}
+
+func buildConfiguredRing(t *testing.T, config Config, roundTrip time.Duration) *Network {
+	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
-	ring := New(Config{RackPoolRate: rackPoolRate, Queue: 50 * time.Millisecond, CongestionControl: "reno"})
+	config.Queue, config.CongestionControl = 50*time.Millisecond, "reno"
+	ring := New(config)
 	t.Cleanup(func() { require.NoError(t, ring.Close()) })
 	for siteIndex := range 3 {
 		site, err := ring.AddSite(fmt.Sprint("s", siteIndex))
