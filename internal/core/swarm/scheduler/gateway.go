@@ -67,6 +67,16 @@ func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewaySha
 	}
 }
 
+// computeDistantCost is computeGatewayCost for a transfer between sites. It fills one flow with half of windowSize before
+// it uses the next: on a long path, a flow that runs out of transfers loses its window, and needs many round trips to regain it.
+func (s *Scheduler) computeDistantCost(p *port, flows flowCounts, sourceName string, windowSize float64) gatewayCost {
+	cost := computeGatewayCost(p, flows, sourceName, MaxWindow, max(windowSize/2, s.Tuning.InitialWindow))
+	if !cost.isIdleFlow {
+		cost.transferCount = -flows[sourceName]
+	}
+	return cost
+}
+
 func (c gatewayCost) compare(other gatewayCost) int {
 	return cmp.Or(
 		cmp.Compare(c.failureCount, other.failureCount),
@@ -94,9 +104,12 @@ func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	var lowestCost gatewayCost
 	for _, h := range state.importers {
 		cost := computeGatewayCost(&h.imports, h.importCounts, t.sourceName, gatewayShareGain*windowSize/float64(len(state.importers)), flowShare)
-		if cost.isLate = h.importDelay > deadline; maxPortLoad < math.MaxInt {
+		if p.isFromOtherSite(t) && !p.isUrgent {
+			cost = p.computeDistantCost(&h.imports, h.importCounts, t.sourceName, windowSize)
+		} else if maxPortLoad < math.MaxInt {
 			cost.excessCount = max(p.computePortLoad(h.member)-maxPortLoad, 0)
 		}
+		cost.isLate = h.importDelay > deadline
 		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && h.NeedsPiece(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
 			best, lowestCost = h.member, cost
 		}

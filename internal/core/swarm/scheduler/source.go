@@ -94,6 +94,9 @@ func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bo
 			continue
 		}
 		cost := computeGatewayCost(&h.uploads, r.sourceCounts, h.Name, share, share)
+		if r.OfferLimit > 0 && !r.isSibling {
+			cost = p.computeDistantCost(&h.uploads, r.sourceCounts, h.Name, state.rack.computeExportQuota())
+		}
 		if (best == nil || cost.compare(lowestCost) < 0) && p.collectCandidates(h, r, 0) {
 			best, lowestCost = &state.sources[index], cost
 		}
