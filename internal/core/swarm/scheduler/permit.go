@@ -107,7 +107,7 @@ func (s *Scheduler) chargeRemotePermits(permits []*swarmpb.Permit) {
 // computeCompetingRate returns the rate of the leases into m's rack, or zero if m downloads all that they carry.
 func (s *Scheduler) computeCompetingRate(m *member) float64 {
 	for _, c := range s.contents {
-		if state, own := c.findRack(m.rack), m.findHolding(c); state != nil && c.isActive && !state.isIdle && (own == nil || !own.IsIncomplete()) {
+		if state, own := c.findRack(m.rack), m.findHolding(c); state != nil && c.isActive && !state.isIdle && (own == nil || !own.IsIncomplete() || own.Skipped != nil) {
 			return m.rack.ingress.getRate(s.now)
 		}
 	}
