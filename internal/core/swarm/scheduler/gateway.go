@@ -67,10 +67,10 @@ func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewaySha
 	}
 }
 
-// computeDistantCost is computeGatewayCost for a transfer between sites. It fills one flow with half of windowSize before
+// computeDistantCost is computeGatewayCost for a transfer between sites. It fills one flow with its largest share of windowSize before
 // it uses the next: on a long path, a flow that runs out of transfers loses its window, and needs many round trips to regain it.
 func (s *Scheduler) computeDistantCost(p *port, flows flowCounts, sourceName string, windowSize float64) gatewayCost {
-	cost := computeGatewayCost(p, flows, sourceName, MaxWindow, max(windowSize/2, s.Tuning.InitialWindow))
+	cost := computeGatewayCost(p, flows, sourceName, MaxWindow, max(windowSize/s.Tuning.MinFlowCount, s.Tuning.InitialWindow))
 	if !cost.isIdleFlow {
 		cost.transferCount = -flows[sourceName]
 	}
