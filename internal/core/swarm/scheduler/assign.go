@@ -16,7 +16,6 @@ type pass struct {
 
 	isUrgent        bool // a far larger content is active too
 	mustYield       bool // a far smaller one has at least the bytes of one piece in flight
-	needsConnection bool // set during acceptConnectedOffer
 	meanExportCount float64
 	// piecesAboveRank caches getPiecesAboveRank.
 	piecesAboveRank map[rankQuery]*bitset.BitSet
@@ -46,9 +45,6 @@ func (p *pass) assignTransfers() {
 	racks := p.listRacksWithRoom()
 	destinations := p.listDestinations(racks)
 	serveByPriority(racks, p.compareBacklogs, p.leaseFromIdleRack)
-	if p.isEntryGroup && (p.groupName != p.Self.Site || p.maxStripeLag > 0) {
-		serveByPriority(racks, p.compareBacklogs, p.acceptConnectedOffer)
-	}
 	serveByPriority(racks, p.compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
 	serveByPriority(destinations, compareNeeds, func(d destination) bool { return d.startTransfer() })
 	serveByPriority(racks, p.compareBacklogs, p.leaseNewPiece)

@@ -126,7 +126,7 @@ func (p *pass) computePortLoad(m *member) int {
 // The importer of a new piece sends it to every other rack, which can fill its port.
 func (p *pass) computeMaxPortLoad(state *rackContent, t *transfer) int {
 	switch {
-	case !t.isNewToSite() || len(state.importers) == 0 || p.needsConnection:
+	case !t.isNewToSite() || len(state.importers) == 0:
 		return math.MaxInt
 	case float64(len(state.importers)*minFlowsPerBusyPort) <= state.rack.flowCount:
 		return 0

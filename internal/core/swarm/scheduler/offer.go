@@ -94,20 +94,6 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 	return true
 }
 
-// acceptConnectedOffer is acceptOffer for the sources in other sites that the rack has used. Two large sites have
-// so many pairs of servers that each transfer would otherwise wait for a handshake and a slow start.
-func (p *pass) acceptConnectedOffer(state *rackContent) bool {
-	if p.computeCopyCost(state) > idleRackCost || p.isBehind(state) || state.isBlocked || state.isSlow || !p.canImport(p.content, state) {
-		return false
-	}
-	previousCount := state.coveredCount
-	p.needsConnection = true
-	isLeased := p.acceptOffer(state)
-	p.needsConnection = false
-	state.backlogPieceCount += int(state.coveredCount - previousCount)
-	return isLeased
-}
-
 // chooseOffer returns the site and the index of the best offer for state's rack, or nil.
 func (p *pass) chooseOffer(state *rackContent, isEligible func(*groupContent) bool) (best *groupContent, bestIndex int) {
 	// A bypass needs one distant import, since those from a slow nearest site could fill the window.
@@ -117,9 +103,6 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*groupContent) bo
 			continue
 		}
 		for index, offer := range remote.offers {
-			if _, isConnected := state.sourceCounts[offer.sourceName]; p.needsConnection && (!isConnected || p.isSibling(remote.site)) {
-				continue
-			}
 			isNeeded := p.needsPiece(state, offer.piece) && !p.hasHealthierSite(state, remote, offer.piece)
 			if isNeeded && (best == nil || cmp.Or(
 				compareTrueFirst(remote.isNearest == prefersNearest, best.isNearest == prefersNearest),
