@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -132,8 +131,7 @@ func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
 		return float64(f.countBytes(f.links["s1:s2"].in)) / 1e9
 	}
 	actual, expected := measureGigabytes("13"), measureGigabytes("2")
-	require.Greater(t, actual, 0.6*expected)
-	knownissue.ExpectFailure(t, fmt.Sprintf("the link carries %.1f GB in its first 12 s, expected about %.1f", actual, expected), actual < 0.8*expected)
+	require.Greater(t, actual, 0.8*expected, "GB in the first 12 s")
 }
 
 func TestDirectImportsOfALargeSiteDoNotStarveItsLeasesAfterAnOutage(t *testing.T) {

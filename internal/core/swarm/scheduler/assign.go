@@ -202,7 +202,7 @@ func (p *pass) issueLease(state *rackContent, t *transfer) {
 	directive := p.getDirective(t.importer)
 	lease := t.encodeLease()
 	weight := 1.0
-	if p.isSibling(t.site) && !slices.ContainsFunc(p.Fleet.ListOrigins(), func(origin topology.Member) bool { return origin.Name == t.sourceName }) {
+	if t.isFromGroup() && !slices.ContainsFunc(p.Fleet.ListOrigins(), func(origin topology.Member) bool { return origin.Name == t.sourceName }) {
 		weight = p.Tuning.GroupBudgetGain
 	}
 	lease.QueueBudgetBytes = state.rack.computeLeaseBudget(weight)

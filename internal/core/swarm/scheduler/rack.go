@@ -19,7 +19,7 @@ type rack struct {
 	members           []*member // most preferred as importer, source and standby first
 	ingress, egress   window
 	flowCount         float64 // pairs of servers over which it spreads its imports
-	groupImportCount  int     // running imports from other groups of the site
+	groupImportCount  int     // running imports from the groups of split sites
 	checkedBytes      float64 // ingress.totalBytes at the latest checkOwnUplink
 	suspectsUpdatedAt time.Time
 	budget            queueBudget

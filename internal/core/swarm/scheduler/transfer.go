@@ -46,6 +46,9 @@ func (t *transfer) hasSuspectedEnd() bool {
 
 func (s *Scheduler) isFromOtherSite(t *transfer) bool { return t.site != nil && !s.isSibling(t.site) }
 
+// isFromGroup reports whether the source of the lease t is in a split site, whose uplinks carry transfers with GroupBudgetGain.
+func (t *transfer) isFromGroup() bool { return t.site != nil && !t.site.isWholeSite() }
+
 // startTransfer charges t to the resources of this site on its path.
 func (s *Scheduler) startTransfer(t *transfer) {
 	t.windows = t.windowArray[:0]
@@ -53,7 +56,7 @@ func (s *Scheduler) startTransfer(t *transfer) {
 		t.windows = append(t.windows, &t.importer.rack.ingress)
 		t.path = t.receiver.getPath(t.getSupplier())
 		t.path.addTransfer(s.now)
-		if s.isSibling(t.site) {
+		if t.isFromGroup() {
 			t.importer.rack.groupImportCount++
 		}
 		t.importer.imports.transferCount++
@@ -220,7 +223,7 @@ func (s *Scheduler) releaseTransfer(t *transfer, result *swarmpb.Result) {
 	}
 	if t.importer != nil {
 		t.path.removeTransfer(s.now)
-		if s.isSibling(t.site) {
+		if t.isFromGroup() {
 			t.importer.rack.groupImportCount--
 		}
 		t.importer.imports.transferCount--

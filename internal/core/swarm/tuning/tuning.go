@@ -27,7 +27,7 @@ type Parameters struct {
 	CatchUpGain float64
 	// SharedQuotaShare is the share of a rack's export quota that receivers with other sources may fill.
 	SharedQuotaShare float64
-	// GroupBudgetGain is the weight in the queue budget of an import from another group of the site, for which many racks wait.
+	// GroupBudgetGain is the weight in the queue budget of an import from a group of a split site, for which many racks wait.
 	GroupBudgetGain float64
 	// WindowReserve is the number of transfers that a window admits beyond its measured rate.
 	WindowReserve float64
