@@ -106,12 +106,13 @@ func (w *world) checkSteps(before, after *rollout.Rollout, plan *record.Plan) {
 	if after.Result == rollout.ResultSucceeded {
 		endIndex++
 	}
+	isTolerated := func(each *server) bool { return each.isDown && plan.MaxFailureCount > 0 }
 	for stepIndex := before.StepIndex; stepIndex < endIndex; stepIndex++ {
 		require.True(w.t, slices.ContainsFunc(w.servers, func(each *server) bool {
 			return plan.IsInStep(each.config.Self, stepIndex) && w.bakeTimes[after.ReleaseName][each] >= plan.BakeDuration-oneWayDelay
 		}), "at %s, step %d of %s passes without a bake", w.now, stepIndex, after.ReleaseName)
 		for _, each := range w.servers {
-			if entry := after.Entries[each.config.Self.Name]; entry.Phase == rollout.PhaseLoaded && !entry.IsLate && entry.StepIndex <= stepIndex {
+			if entry := after.Entries[each.config.Self.Name]; entry.Phase == rollout.PhaseLoaded && !entry.IsLate && entry.StepIndex <= stepIndex && !isTolerated(each) {
 				require.GreaterOrEqual(w.t, w.bakeTimes[after.ReleaseName][each], plan.BakeDuration-oneWayDelay, "at %s, step %d passes without %s", w.now, stepIndex, each.config.Self.Name)
 			}
 		}

@@ -244,3 +244,18 @@ func TestEmptiedServerDoesNotGoBackDuringAHalt(t *testing.T) {
 	w.requireCommit(record.ActionRetryHook, retryHooks)
 	w.requireSuccess("v2")
 }
+
+func TestStepWaitsOnlyForSilenceThatThePlanCouldNotTolerate(t *testing.T) {
+	for silentCount, isPassed := range map[int]bool{2: true, 3: false} {
+		w, plan := newWorld(t, 1, nil, 8, 4), newPlan(false)
+		plan.Steps, plan.MaxFailureCount = []record.Step{{{Rack: "r0"}}}, 2
+		w.startBake(plan)
+		w.waitUntil("the bake", func() bool { return w.findRollout("v2").IsBaking })
+		for _, each := range w.servers[:silentCount] {
+			each.killProcess()
+		}
+		w.runFor(5 * bakeDuration)
+		require.Equal(t, isPassed, w.findRollout("v2").StepIndex > 0, silentCount)
+		require.Empty(t, w.listFailedNames())
+	}
+}

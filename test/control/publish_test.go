@@ -119,3 +119,21 @@ func TestDrainedServersThatAreCutOffDuringARollbackKeepTheirSlots(t *testing.T) 
 	}
 	w.requireSuccess("v1")
 }
+
+func TestServersThatLeaveDuringTheirHooksStopAnUnprovenRelease(t *testing.T) {
+	w := newWorld(t, 1, nil, 8)
+	w.makeEphemeral()
+	w.defects["v2"] = defect{kind: defectHangsHook}
+	w.requireCommit(record.ActionPublish, w.publishRelease("v2"))
+	w.runUntil(quiescenceTime, func() bool {
+		for each := range w.switched["v2"] {
+			each.stopProcess()
+		}
+		return false
+	})
+	require.Len(t, w.listSwitchedNames(), 2)
+	require.Empty(t, w.listFailedNames())
+	clear(w.defects)
+	w.requireCommit(record.ActionClearHalt, clearHalt)
+	w.requireSuccess("v2")
+}

@@ -67,6 +67,8 @@ func (c *controlledRelease) describeWait(node *Node) {
 		reason = c.snapshot.explainStoppedController()
 	case block == rollout.BlockStep && c.plan != nil:
 		node.IsInLaterStep, reason = true, c.describeStepWait(member)
+	case block == rollout.BlockDepartures:
+		reason = reasonDepartures
 	case awaitsGrant:
 		reason = cmp.Or(node.local.Reason, c.describeSlotHolders(member.Location))
 	case node.local.Reason == "" && node.IsReady:

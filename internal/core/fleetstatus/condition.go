@@ -79,6 +79,8 @@ func (r *Rollout) findFault() Condition {
 		return Condition{ConditionStalled, r.describeReasons(silent) + "; wait for their return, or run cordon or clear-halt"}
 	case len(expiredNames) > 0:
 		return Condition{ConditionStalled, JoinNames(expiredNames, maxNameCount) + " went silent during the rollout, and have expired; wait for their return, or run clear-halt"}
+	case r.controlled.awaitsFirstLoad():
+		return Condition{ConditionStalled, reasonDepartures}
 	case r.StateCounts[StateUnreachable] == len(r.Servers) && slices.ContainsFunc(r.Servers, func(server *Node) bool { return !server.IsCordoned }):
 		return Condition{ConditionStalled, "no server is reachable"}
 	case r.IsPaused && unfinishedCount > 0:

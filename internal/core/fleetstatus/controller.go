@@ -212,6 +212,13 @@ func (c *controlledRelease) describeStepWait(member topology.Member) string {
 	return fmt.Sprintf("waiting for step %d of the plan; step %d %s", c.plan.FindStepIndex(member)+1, c.state.StepIndex+1, c.stepActivity)
 }
 
+const reasonDepartures = "several servers have left the fleet during their hooks, and none has loaded the release yet; run rollback, or clear-halt to try others"
+
+// awaitsFirstLoad is rollout.Rollout.AwaitsFirstLoad, unless the controller has yet to apply a clear-halt.
+func (c *controlledRelease) awaitsFirstLoad() bool {
+	return c.state.AwaitsFirstLoad() && c.channel.HaltClearedPosition == c.snapshot.Controller.Channels[c.channelName].HaltClearedPosition
+}
+
 // describeSlotHolders returns why a server of the rack at location has no grant. The servers
 // that hold the slots may be those of another rollout or channel, which the rest of the status does not show.
 func (c *controlledRelease) describeSlotHolders(location topology.Location) string {

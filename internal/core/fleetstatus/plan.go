@@ -29,6 +29,8 @@ type Plan struct {
 	LaterRelease string `json:"-"`
 
 	hasReachableServer bool
+	// silentNames are the absent servers that have a grant for the release, or have loaded it.
+	silentNames []string
 }
 
 // PlanStep is one step of a Plan.
@@ -53,6 +55,11 @@ func (s *Snapshot) DescribePlan(channelName string, plan *record.Plan) *Plan {
 	}
 	state := cmp.Or(s.Controller.Channels[channelName].FindRollout(plan.ReleasePosition), &rollout.Rollout{})
 	described.StepNumber = min(max(state.StepIndex, 0), len(plan.Steps)) + 1
+	for _, server := range s.ListServers(channelName) {
+		if phase := state.GetEntry(server.Name).Phase; (phase == rollout.PhaseGranted || phase == rollout.PhaseLoaded) && s.IsAbsent(server) && !s.State.IsCordoned(server.Name) {
+			described.silentNames = append(described.silentNames, server.Name)
+		}
+	}
 	servers := slices.DeleteFunc(s.ListServers(channelName), func(server *NodeStatus) bool {
 		return s.State.IsCordoned(server.Name) || !plan.IsInStep(server.Member, described.StepNumber-1)
 	})
@@ -102,6 +109,13 @@ func (p *Plan) DescribeStep() string {
 func (p *Plan) DescribeProgress() string { return p.DescribeStep() + " " + p.describeActivity() }
 
 func (p *Plan) describeActivity() string {
+	if len(p.silentNames) > 0 {
+		return p.describeState() + " (silent: " + JoinNames(p.silentNames, maxNameCount) + ")"
+	}
+	return p.describeState()
+}
+
+func (p *Plan) describeState() string {
 	switch {
 	case p.LaterRelease != "":
 		return "cannot finish, since most of its servers run the later release " + p.LaterRelease

@@ -441,6 +441,7 @@ type RolloutChange struct {
 	FailureCount   uint32                 `protobuf:"varint,18,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	LacksHistory   bool                   `protobuf:"varint,19,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	HasPlan        bool                   `protobuf:"varint,20,opt,name=has_plan,json=hasPlan,proto3" json:"has_plan,omitempty"`
+	DepartureCount uint32                 `protobuf:"varint,21,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"`
 	// Only in a state of the fifth or sixth version: the failures of earlier rollouts with release_name count too.
 	V6InheritsFailures bool `protobuf:"varint,8,opt,name=v6_inherits_failures,json=v6InheritsFailures,proto3" json:"v6_inherits_failures,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -566,6 +567,13 @@ func (x *RolloutChange) GetHasPlan() bool {
 		return x.HasPlan
 	}
 	return false
+}
+
+func (x *RolloutChange) GetDepartureCount() uint32 {
+	if x != nil {
+		return x.DepartureCount
+	}
+	return 0
 }
 
 func (x *RolloutChange) GetV6InheritsFailures() bool {
@@ -1043,7 +1051,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xc3\x04\n" +
+	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xec\x04\n" +
 	"\rRolloutChange\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12\x16\n" +
@@ -1059,7 +1067,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\x0ftolerated_count\x18\x0e \x01(\rR\x0etoleratedCount\x12#\n" +
 	"\rfailure_count\x18\x12 \x01(\rR\ffailureCount\x12#\n" +
 	"\rlacks_history\x18\x13 \x01(\bR\flacksHistory\x12\x19\n" +
-	"\bhas_plan\x18\x14 \x01(\bR\ahasPlan\x120\n" +
+	"\bhas_plan\x18\x14 \x01(\bR\ahasPlan\x12'\n" +
+	"\x0fdeparture_count\x18\x15 \x01(\rR\x0edepartureCount\x120\n" +
 	"\x14v6_inherits_failures\x18\b \x01(\bR\x12v6InheritsFailuresJ\x04\b\n" +
 	"\x10\rJ\x04\b\x0f\x10\x12\"h\n" +
 	"\x0eLoadedPosition\x12\x1b\n" +

@@ -93,6 +93,7 @@ func (p *pass) advanceChannel(isIncomplete bool) {
 	for _, rollout := range p.Rollouts {
 		p.updateLacksHistory(rollout, isIncomplete)
 		p.applyTransitions(rollout)
+		p.resetDepartureCount(rollout)
 		p.updateHalts(rollout)
 	}
 	if p.isRollbackDue() {

@@ -102,6 +102,8 @@ const (
 	BlockHalt
 	// BlockFailure means that the release has failed on this server, and no retry-hook has followed.
 	BlockFailure
+	// BlockDepartures means that Rollout.AwaitsFirstLoad is true.
+	BlockDepartures
 )
 
 // FindBlock returns why member must not activate release, which belongs to channel.
@@ -124,6 +126,8 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 		return BlockNone
 	case isInLaterStep && !isEmptiedCanary:
 		return BlockStep
+	case rollout.AwaitsFirstLoad() && rollout.GetHalt(member.Location) == HaltNone:
+		return BlockDepartures
 	case phase == PhaseRetrying, rollout.GetHalt(member.Location) == HaltNone:
 		return BlockNone
 	case plan != nil, rollout.LacksHistory, report.MaxFailureCount > 0:

@@ -53,7 +53,7 @@ func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange
 		encoded := &trackerpb.RolloutChange{
 			Position: record.EncodeOptionalPosition(rollout.Position), ReleaseName: rollout.ReleaseName, Result: uint32(rollout.Result),
 			StepIndex: uint32(rollout.StepIndex), IsBaking: rollout.IsBaking, Halt: uint32(rollout.Halt), LacksHistory: rollout.LacksHistory, HasPlan: rollout.HasPlan,
-			MissingCount: uint32(rollout.MissingCount), ToleratedCount: uint32(rollout.ToleratedCount), FailureCount: uint32(rollout.FailureCount),
+			MissingCount: uint32(rollout.MissingCount), ToleratedCount: uint32(rollout.ToleratedCount), FailureCount: uint32(rollout.FailureCount), DepartureCount: uint32(rollout.DepartureCount),
 		}
 		for _, location := range slices.SortedFunc(maps.Keys(rollout.RackHalts), topology.Location.Compare) {
 			encoded.RackHalts = append(encoded.RackHalts, &trackerpb.RackHalt{Site: location.Site, Rack: location.Rack, Halt: uint32(rollout.RackHalts[location])})
@@ -121,6 +121,7 @@ func (c *Channel) applyRolloutChange(previous Channel, change *trackerpb.Rollout
 	rollout.Result, rollout.StepIndex, rollout.IsBaking = Result(change.GetResult()), int(change.GetStepIndex()), change.GetIsBaking()
 	rollout.Halt, rollout.LacksHistory, rollout.MissingCount = Halt(change.GetHalt()), change.GetLacksHistory(), int(change.GetMissingCount())
 	rollout.ToleratedCount, rollout.FailureCount, rollout.HasPlan = int(change.GetToleratedCount()), int(change.GetFailureCount()), change.GetHasPlan()
+	rollout.DepartureCount = int(change.GetDepartureCount())
 	for _, halt := range change.GetRackHalts() {
 		rollout.raiseRackHalt(topology.Location{Site: halt.GetSite(), Rack: halt.GetRack()}, Halt(halt.GetHalt()))
 	}

@@ -62,6 +62,13 @@ func (p *pass) isHookless(rollout *Rollout) bool {
 	return findPlan(p.channel, rollout.Position) == nil && !slices.ContainsFunc(p.servers, func(server *Server) bool { return server.Report.HasHooks() })
 }
 
+// resetDepartureCount ends Rollout.AwaitsFirstLoad at the first successful activation, or at a clear-halt.
+func (p *pass) resetDepartureCount(rollout *Rollout) {
+	if rollout.DepartureCount > 0 && (p.hasNewClearHalt || slices.ContainsFunc(slices.Collect(maps.Values(rollout.Entries)), Entry.HasLoaded)) {
+		rollout.DepartureCount = 0
+	}
+}
+
 // updateHalts raises the halts of rollout. It derives HaltFailed anew only after a command has removed a failure.
 func (p *pass) updateHalts(rollout *Rollout) {
 	s := p.newScope(rollout)

@@ -17,6 +17,8 @@ const maxCauseLength = 200
 
 func (o *observation) isCordoned() bool { return o.fleet.IsCordoned(o.server.Name) }
 
+func (o *observation) isRemoved() bool { return o.server.Presence == PresenceRemoved }
+
 // isClearable reports whether clear-halt concerns the release: it is active or staged, or the active rollback has replaced it.
 func (p *pass) isClearable(releaseName string) bool {
 	releases := []*record.Release{p.channel.Active, p.channel.Staged}
@@ -95,7 +97,7 @@ func (r *Rollout) hasSucceededSince(earlier *Rollout) bool {
 }
 
 func (o *observation) hasLeftStep() bool {
-	return o.server.Presence == PresenceRemoved || o.isCordoned() || o.server.hasPassed(o.rollout.Position)
+	return o.isRemoved() || o.isCordoned() || o.server.hasPassed(o.rollout.Position)
 }
 
 func (o *observation) isUnhealthy() bool {
@@ -125,8 +127,6 @@ func (o *observation) hasTimedOut() bool {
 func (o *observation) isGrantUnusable() bool {
 	report := &o.server.Report
 	switch {
-	case o.server.Presence == PresenceRemoved:
-		return true
 	case !o.server.isReporting():
 		hasExpired := o.byName[o.server.Name] == nil && !o.isLive && o.input.ListeningTime >= SilenceTimeout
 		return hasExpired || o.server.isAbsent() && o.isCordoned()
@@ -145,7 +145,7 @@ func (o *observation) canRetry() bool {
 
 // cannotRetry is false for a silent server, whose retry waits for its return.
 func (o *observation) cannotRetry() bool {
-	return o.server.Presence == PresenceRemoved || o.server.Report.RunningPosition.Compare(o.rollout.Position) > 0
+	return o.isRemoved() || o.server.Report.RunningPosition.Compare(o.rollout.Position) > 0
 }
 
 func (o *observation) isActivating() bool {
@@ -167,6 +167,12 @@ func (o *observation) dropCause() { o.entry.Cause = "" }
 func (o *observation) keepRetry() {
 	if o.entry.Cause != "" {
 		o.entry.Phase = PhaseRetrying
+	}
+}
+
+func (o *observation) recordDeparture() {
+	if o.keepRetry(); o.isOpen && o.server.Report.MaxFailureCount > 0 {
+		o.rollout.DepartureCount++
 	}
 }
 

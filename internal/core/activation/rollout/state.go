@@ -120,6 +120,8 @@ type Rollout struct {
 	ToleratedCount int
 	// FailureCount is the number of failures without a retry, as of the last pass. Only a command lowers it.
 	FailureCount int
+	// DepartureCount is the number of servers that have left the fleet with a grant, while none has loaded the release. clear-halt resets it.
+	DepartureCount int
 	// Halt applies to every rack. RackHalts omits HaltNone.
 	Halt      Halt
 	RackHalts map[topology.Location]Halt
@@ -141,6 +143,12 @@ func (r *Rollout) GetHalt(location topology.Location) Halt {
 func (r *Rollout) IsHalted() bool {
 	return r != nil && (r.Halt == HaltFailed || slices.Contains(slices.Collect(maps.Values(r.RackHalts)), HaltFailed))
 }
+
+// maxDepartureCount lets one scale-in delay nothing.
+const maxDepartureCount = 2
+
+// AwaitsFirstLoad reports whether no further server starts until one has loaded the release, which may be what makes them leave.
+func (r *Rollout) AwaitsFirstLoad() bool { return r.DepartureCount >= maxDepartureCount }
 
 // HasHalt reports whether any rack has a halt, even a suspended one.
 func (r *Rollout) HasHalt() bool { return r.Halt != HaltNone || len(r.RackHalts) > 0 }

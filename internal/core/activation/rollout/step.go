@@ -14,6 +14,8 @@ type verdict uint8
 const (
 	// verdictPending makes the step wait for the server's activation, its health or its return.
 	verdictPending verdict = iota
+	// verdictSilent is verdictMissing if the plan could tolerate the failure of every such server, and otherwise verdictPending.
+	verdictSilent
 	// verdictBaking makes the step wait for the rest of the server's bake.
 	verdictBaking
 	// verdictBaked is the only evidence for the release.
@@ -30,9 +32,9 @@ const (
 // tally counts servers by verdict.
 type tally [verdictCount]int
 
-// countLacking returns how many more servers must have one of evidence: one in all, and one for each verdictMissing.
+// countLacking returns how many more servers must have one of evidence: one in all, and one for each verdictMissing and verdictSilent.
 func (t tally) countLacking(evidence ...verdict) int {
-	count := max(t[verdictMissing], 1)
+	count := max(t[verdictMissing]+t[verdictSilent], 1)
 	for _, each := range evidence {
 		count -= t[each]
 	}
@@ -44,7 +46,7 @@ func (p *pass) advanceSteps(rollout *Rollout) {
 	s := p.newScope(rollout)
 	for rollout.MissingCount = 0; rollout.Result == ResultNone && s.toleratesFailures(); {
 		reached, own := s.tallyStep()
-		if reached[verdictPending] > 0 {
+		if reached[verdictPending] > 0 || !s.toleratesSilence(reached[verdictSilent]) {
 			return
 		}
 		lackingCount := own.countLacking(verdictBaked, verdictBaking, verdictLate)
@@ -75,6 +77,11 @@ func (s *scope) toleratesFailures() bool {
 	return !slices.ContainsFunc(s.rollout.listFailures(s.fleet), func(failure Failure) bool { return failure.Phase != PhaseFaulted })
 }
 
+// toleratesSilence reports whether the plan would continue even if silentCount more servers had failed.
+func (s *scope) toleratesSilence(silentCount int) bool {
+	return silentCount == 0 || silentCount+len(s.rollout.listFailures(s.fleet)) <= s.rollout.ToleratedCount
+}
+
 // tallyStep counts the uncordoned servers of the current and the earlier steps, and those that are evidence for the
 // current one: the servers that it adds or, if there is none, all that it selects.
 func (s *scope) tallyStep() (reached, own tally) {
@@ -96,7 +103,9 @@ func (s *scope) tallyStep() (reached, own tally) {
 	}
 	for name, entry := range s.rollout.Entries {
 		if s.byName[name] == nil && s.isAwaited(entry) && !s.fleet.IsCordoned(name) {
-			reached[verdictPending]++ // An expiry is a silence like any other.
+			if reached[verdictSilent]++; entry.StepIndex == stepIndex { // An expiry is a silence like any other.
+				own[verdictSilent]++
+			}
 		}
 	}
 	if own == (tally{}) {
@@ -130,6 +139,8 @@ func (s *scope) judgeServer(server *Server, entry Entry) verdict {
 		return verdictBaked
 	case s.release.IsRollback && server.isReporting() && IsCanaryOnRelease(s.channel, server.Member, *report, s.release):
 		return verdictBaked
+	case server.isAbsent() && s.isAwaited(entry):
+		return verdictSilent
 	case !server.isReporting() && s.isAwaited(entry):
 		return verdictPending
 	case isExcused, server.isAbsent(), !server.isReporting() && s.plan == nil:

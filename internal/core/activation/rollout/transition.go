@@ -47,6 +47,7 @@ var transitions = []transition{
 	{phases{PhaseLoaded}, (*observation).hasTimedOut, PhaseFaulted, (*observation).recordTimeout},
 
 	// Grants that end without a result, and retries.
+	{phases{PhaseGranted}, (*observation).isRemoved, PhaseNone, (*observation).recordDeparture},
 	{phases{PhaseGranted}, (*observation).isGrantUnusable, PhaseNone, (*observation).keepRetry},
 	{phases{PhaseFailed, PhaseFaulted}, (*observation).canRetry, PhaseRetrying, nil},
 	{phases{PhaseRetrying}, (*observation).cannotRetry, PhaseFailed, nil},
