@@ -106,3 +106,76 @@ func TestLaterReleasesDoNotInterruptTheHookOfAPinnedRelease(t *testing.T) {
 	gate.create(t)
 	requireActivations(t, fleet, "v1", "v2", "v3", "v6")
 }
+
+// startFleetWithPinnedPlan returns two servers that run v1. The plan of v3 has replaced that of v2, and its hook waits for gate.
+func startFleetWithPinnedPlan(t *testing.T, hookSuffix string) (fleet *Fleet, gate gateFile) {
+	t.Helper()
+	gate = newGateFile(t)
+	fleet = StartFleet(t, 2, "--activation-hook", fmt.Sprintf(`[ "$1" = v1 ] || { %s; %s }`, gate.buildWait(), hookSuffix))
+	publishSequence(t, fleet, 1, 1, smallSize, "--wait")
+	for seed := byte(2); seed <= 3; seed++ {
+		source, name := WriteRelease(t, seed, smallSize), fmt.Sprint("v", seed)
+		fleet.deployRelease("succeeded", name, source, "--step", "server=agent-1", "--bake", "0s", "--on-failure", "rollback", "--wait=false")
+		waitForRelease(name, source, fleet.Agents[0])
+	}
+	return fleet, gate
+}
+
+func startQueuedDeployment(t *testing.T, fleet *Fleet, seed byte) *Process {
+	t.Helper()
+	command := fleet.StartCommand("deploy", WriteRelease(t, seed, smallSize), "--name", fmt.Sprint("v", seed), "--step", "server=agent-1", "--bake", "0s")
+	command.WaitForStderr("waits for the rollout of v3")
+	return command
+}
+
+func TestStreamOfPlansStarvesNoServer(t *testing.T) {
+	t.Parallel()
+	fleet, gate := startFleetWithPinnedPlan(t, "")
+	replaced := startQueuedDeployment(t, fleet, 4)
+	newest := startQueuedDeployment(t, fleet, 5)
+	replaced.Wait().RequireFailure(t, 1, "superseded")
+	gate.create(t)
+	newest.Wait().RequireSuccess(t)
+	require.Equal(t, []string{"v1", "v2", "v3", "v5"}, listActivatedReleases(fleet.Agents[0]))
+	require.Equal(t, []string{"v1", "v3", "v5"}, listActivatedReleases(fleet.Agents[1]))
+	require.Equal(t, "succeeded", fleet.listOutcomes()["v3"])
+}
+
+func TestPinnedPlanThatFailsReachesNoLaterStep(t *testing.T) {
+	t.Parallel()
+	fleet, gate := startFleetWithPinnedPlan(t, `[ "$1" != v3 ];`)
+	queued := startQueuedDeployment(t, fleet, 4)
+	gate.create(t)
+	queued.Wait().RequireSuccess(t)
+	require.NotContains(t, listActivatedReleases(fleet.Agents[1]), "v3")
+	fleet.RequireActive(WriteRelease(t, 4, smallSize))
+}
+
+func TestRollbackWithdrawsAQueuedDeployment(t *testing.T) {
+	t.Parallel()
+	fleet, _ := startFleetWithPinnedPlan(t, "")
+	queued := startQueuedDeployment(t, fleet, 4)
+	fleet.MustRun("rollback", "v1", "--wait")
+	queued.Wait().RequireFailure(t, 1, "superseded")
+	require.Equal(t, []string{"v1", "v1"}, fleet.listActiveReleases())
+}
+
+func TestInterruptedDeploymentWaitsAgainUnlessItReplacesThePinnedPlan(t *testing.T) {
+	t.Parallel()
+	fleet, _ := startFleetWithPinnedPlan(t, "")
+	startQueuedDeployment(t, fleet, 4).Kill()
+	startQueuedDeployment(t, fleet, 4).Kill()
+	require.Contains(t, fleet.deployRelease("timed_out", "v4", "--timeout", "2s").Error, "its plan is not committed")
+	fleet.deployRelease("succeeded", "v4", "--step", "server=agent-1", "--replace", "--wait=false")
+	waitForRelease("v4", WriteRelease(t, 4, smallSize), fleet.Agents[0])
+}
+
+func TestDeploymentDoesNotWaitForAStalledPlan(t *testing.T) {
+	t.Parallel()
+	fleet, gate := startFleetWithPinnedPlan(t, "")
+	fleet.Agents[0].Kill()
+	gate.create(t)
+	fleet.deployRelease("succeeded", "v4", WriteRelease(t, 4, smallSize), "--step", "server=agent-2", "--bake", "0s", "--wait=false")
+	waitForRelease("v4", WriteRelease(t, 4, smallSize), fleet.Agents[1])
+	require.Equal(t, []string{"v1", "v4"}, listActivatedReleases(fleet.Agents[1]))
+}

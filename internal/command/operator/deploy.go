@@ -113,7 +113,7 @@ func (r *Rollout) HasPlan(requested record.Plan) bool {
 	if r.plan == nil {
 		return false
 	}
-	requested.ReleasePosition, requested.Fallback = r.plan.ReleasePosition, r.plan.Fallback
+	requested.ReleasePosition, requested.Fallback, requested.HasWaited = r.plan.ReleasePosition, r.plan.Fallback, r.plan.HasWaited
 	if r.plan.ProgressTimeout == 0 { // as in every plan of an earlier version
 		requested.ProgressTimeout = 0
 	}

@@ -35,6 +35,8 @@ type PublishRequest struct {
 	AllowsUnmatched bool
 	// Plan, if set, is the one under which the release is activated. The commit sets its position and its fallback.
 	Plan *record.Plan
+	// ReplacesPinned commits Plan even during a pinned rollout. Otherwise the release is then only staged: see WaitForTurn.
+	ReplacesPinned bool
 	// AllowsEviction lets the command delete retained releases if no origin has room otherwise: with publisher credentials, only those of their channel.
 	AllowsEviction bool
 	// CopyCount is the number of machines that Publication.WaitForCopies waits for. Zero
@@ -203,7 +205,7 @@ func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelC
 func (p *publisher) commitPublication(ctx context.Context) (*Publication, error) {
 	parts := p.listParts()
 	last := parts[len(parts)-1]
-	committed, discarded, err := p.reservation.commitRelease(ctx, last.describeUpload(ctx, last.release), p.computeTreeDigest(), p.request.IsStaged, p.request.Plan, p.prepareRetention(ctx))
+	committed, discarded, err := p.reservation.commitRelease(ctx, last.describeUpload(ctx, last.release), p.computeTreeDigest(), &p.request, p.prepareRetention(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -107,17 +107,18 @@ func (r *reservation) withdrawLease(ctx context.Context, cause error) {
 
 // commitRelease returns a committed record in which release is active or staged,
 // and the staged release that it has discarded, if any.
-func (r *reservation) commitRelease(ctx context.Context, release record.Release, treeDigest manifest.Digest, isStaged bool, plan *record.Plan,
+func (r *reservation) commitRelease(ctx context.Context, release record.Release, treeDigest manifest.Digest, request *PublishRequest,
 	prepareRetention func(*channelEdit),
 ) (committed *record.Record, discarded *record.Release, err error) {
 	isLapsed := r.operator.newLapseCheck(ctx)
 	var snapshot *fleetstatus.Snapshot
 	committed, err = r.operator.changeRollout(ctx, func(channel *channelEdit) error {
 		// A command that had nothing to change when it started does not undo one that has committed since.
-		if isStaged && r.operator.readChannel(r.committed.State).isTargetName(release.Name) && !channel.isTargetName(release.Name) {
+		if request.IsStaged && r.operator.readChannel(r.committed.State).isTargetName(release.Name) && !channel.isTargetName(release.Name) {
 			return channel.explainEnd(r.position, release.Name)
 		}
-		discarded, channel.isLapsed, channel.plan = channel.Staged, isLapsed, plan
+		discarded, channel.isLapsed, channel.plan = channel.Staged, isLapsed, request.Plan
+		channel.isQueued = request.Plan != nil && !request.ReplacesPinned && r.operator.hasPinnedRollout(ctx, channel)
 		channel.getSnapshot = func() *fleetstatus.Snapshot {
 			if snapshot == nil {
 				snapshot = r.operator.waitForCanaryReports(ctx, channel)
@@ -128,7 +129,7 @@ func (r *reservation) commitRelease(ctx context.Context, release record.Release,
 		channel.wasNameUnused = !r.operator.readChannel(r.committed.State).isNameUsed(release.Name)
 		channel.treeDigest = treeDigest
 		prepareRetention(channel)
-		err := channel.commitRelease(r.position, release, isStaged)
+		err := channel.commitRelease(r.position, release, request.IsStaged)
 		if isSameRelease(discarded, channel.Staged) || isSameRelease(discarded, channel.Active) {
 			discarded = nil
 		}

@@ -36,6 +36,8 @@ type Plan struct {
 	Fallback *Release
 	// RollsBack is the operator's consent to a rollback to Fallback if the plan fails.
 	RollsBack bool
+	// HasWaited is set if the deployment has waited for another rollout, so that the next one waits for it.
+	HasWaited bool
 }
 
 // IsInStep reports whether member belongs to the step with stepIndex.
@@ -104,7 +106,7 @@ func encodePlan(plan *Plan) *recordpb.Plan {
 	message := &recordpb.Plan{
 		ReleasePosition: EncodePosition(plan.ReleasePosition), BakeMilliseconds: plan.BakeDuration.Milliseconds(),
 		MaxFailureCount: int32(plan.MaxFailureCount), MaxFailurePercent: int32(plan.MaxFailurePercent),
-		Fallback: EncodeRelease(plan.Fallback), RollsBack: plan.RollsBack, ProgressTimeoutMilliseconds: plan.ProgressTimeout.Milliseconds(),
+		Fallback: EncodeRelease(plan.Fallback), RollsBack: plan.RollsBack, HasWaited: plan.HasWaited, ProgressTimeoutMilliseconds: plan.ProgressTimeout.Milliseconds(),
 	}
 	for _, step := range plan.Steps {
 		message.Steps = append(message.Steps, &recordpb.Step{Selectors: encodeSelectors(step)})
@@ -120,7 +122,7 @@ func decodePlan(message *recordpb.Plan, decodeRelease func(*recordpb.Release) *R
 		ReleasePosition: DecodePosition(message.GetReleasePosition()),
 		BakeDuration:    decodePlanDuration(message.GetBakeMilliseconds()), ProgressTimeout: decodePlanDuration(message.GetProgressTimeoutMilliseconds()),
 		MaxFailureCount: int(message.GetMaxFailureCount()), MaxFailurePercent: int(message.GetMaxFailurePercent()),
-		Fallback: decodeRelease(message.GetFallback()), RollsBack: message.GetRollsBack(),
+		Fallback: decodeRelease(message.GetFallback()), RollsBack: message.GetRollsBack(), HasWaited: message.GetHasWaited(),
 	}
 	for _, step := range message.GetSteps() {
 		plan.Steps = append(plan.Steps, decodeSelectors(step.GetSelectors()))

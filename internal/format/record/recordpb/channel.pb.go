@@ -678,8 +678,10 @@ type Plan struct {
 	RollsBack bool `protobuf:"varint,7,opt,name=rolls_back,json=rollsBack,proto3" json:"rolls_back,omitempty"`
 	// A granted server that is not healthy and reporting for this long has failed. 0 waits indefinitely.
 	ProgressTimeoutMilliseconds int64 `protobuf:"varint,8,opt,name=progress_timeout_milliseconds,json=progressTimeoutMilliseconds,proto3" json:"progress_timeout_milliseconds,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The deployment has waited for another rollout, so the next one waits for it.
+	HasWaited     bool `protobuf:"varint,9,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -766,6 +768,13 @@ func (x *Plan) GetProgressTimeoutMilliseconds() int64 {
 		return x.ProgressTimeoutMilliseconds
 	}
 	return 0
+}
+
+func (x *Plan) GetHasWaited() bool {
+	if x != nil {
+		return x.HasWaited
+	}
+	return false
 }
 
 // Channel is the state of one sequence of releases.
@@ -1163,7 +1172,7 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\"C\n" +
 	"\x04Step\x12;\n" +
-	"\tselectors\x18\x01 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"\xa7\x03\n" +
+	"\tselectors\x18\x01 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"\xc6\x03\n" +
 	"\x04Plan\x12H\n" +
 	"\x10release_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\x12/\n" +
 	"\x05steps\x18\x02 \x03(\v2\x19.rackswarm.record.v1.StepR\x05steps\x12+\n" +
@@ -1173,7 +1182,9 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\bfallback\x18\x06 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\bfallback\x12\x1d\n" +
 	"\n" +
 	"rolls_back\x18\a \x01(\bR\trollsBack\x12B\n" +
-	"\x1dprogress_timeout_milliseconds\x18\b \x01(\x03R\x1bprogressTimeoutMilliseconds\"\xa8\v\n" +
+	"\x1dprogress_timeout_milliseconds\x18\b \x01(\x03R\x1bprogressTimeoutMilliseconds\x12\x1d\n" +
+	"\n" +
+	"has_waited\x18\t \x01(\bR\thasWaited\"\xa8\v\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
