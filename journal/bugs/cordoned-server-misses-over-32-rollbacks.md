@@ -1,22 +1,23 @@
-# A cordoned server that misses over 32 rollbacks keeps a withdrawn release (open)
+# A cordoned server that missed over 32 rollbacks kept a withdrawn release
 
 **Found by.** A model, by reading the limit of [`reselections`](second-rollback-hid-the-first-from-a-cordoned-server.md).
 
-**How it shows.** A stopped, cordoned server on v2 misses `rollback v1`, and then over 32 rollbacks to ever newer releases. It returns, and keeps v2 until `uncordon`.
+**How it showed.** A stopped, cordoned server on v2 missed `rollback v1`, and then over 32 rollbacks to ever newer releases. It returned, and kept v2 until `uncordon`.
 
-**Cause.** The cordon forbids the later rollbacks, and the record has dropped the first.
+**Cause.** The cordon forbids the later rollbacks, and the record had dropped the first.
 
-**Why it stays.** Each such rollback can be the only one that concerns some stopped server, so no bounded list has them all.
+**Fix.** One entry decides for each server. Beyond the last 32, a command keeps that entry for the last report of every known server. If a report or the snapshot is missing, it drops nothing.
+Released nodes refuse a record with more than 32, which ruled this out until processes of other versions were refused.
 
-**Attempt.** Dropping the newest entries instead of the oldest passes the test below, and only moves the loss. Of 40 servers that each stopped before another of 40 rollbacks, five then missed theirs, and those were among the most recent. Now the seven oldest do. It was undone.
-
-These options were considered on paper:
+**Rejected.**
 
 | Option | Why not |
 |---|---|
-| A higher limit | Released nodes refuse a record with more than 32. |
+| Drop the newest entries instead (built) | Of 40 servers that each stopped before another of 40 rollbacks, five still missed theirs. |
 | Follow the oldest remaining rollback | It activates a newer release under the cordon. |
 | Refuse the rollback that exceeds the limit | A stopped server then blocks the fleet's rollback. |
-| Drop only rollbacks that concern no known server | The trackers can lose a stopped server's report, and a command may commit without a snapshot. It only moves the limit. |
+| Keep every rollback | Each pass of the controller visits each, and a fleet gains one with almost every rollback. |
 
-**Test.** `TestCordonedServerFollowsARollbackBeyondTheReselectionLimit`, an expected failure.
+**Cost and limits.** One entry for each distinct release of a stopped server, up to 4,096 as for cordons. A server that `remove-node` has forgotten has only the last 32.
+
+**Test.** `TestCordonedServerFollowsARollbackBeyondTheReselectionLimit`, with those 40 servers and 100 rollbacks.

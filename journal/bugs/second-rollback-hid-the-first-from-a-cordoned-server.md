@@ -10,6 +10,6 @@
 
 **Rejected.** By reasoning: keeping rollbacks among the eight past rollouts, which would displace the outcomes that commands need.
 
-**Cost and limits.** Up to 32 releases in each channel's record. A server that misses more than 32 rollbacks to ever newer releases keeps its own until `uncordon`. Nodes of the fifth version ignore the field, so they may follow an undone rollback, as they would have if they had been running.
+**Cost and limits.** Up to 32 releases in each channel's record. [A later fix](cordoned-server-misses-over-32-rollbacks.md) keeps more where a server needs them. Nodes of the fifth version ignore the field, so they may follow an undone rollback, as they would have if they had been running.
 
 **Tests.** `TestMissedRollbackOutlastsAnyNumberOfLaterReleases`, `TestCordonedServerFollowsTheLastRollbackThatConcernsIt`, `TestRepetitionsDisplaceNoRollback`, `TestCordonedServerFollowsAMissedRollbackAfterAnother`.

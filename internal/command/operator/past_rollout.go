@@ -3,6 +3,8 @@ package operator
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -30,7 +32,7 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	hadNoPlan := previous.GetChannel(o.channel).GetPlan() == nil
 	if cache.snapshot == nil {
 		channel.AddPastRollout(record.PastRollout{Release: *replaced, HadNoPlan: hadNoPlan})
-		channel.UpdateReselections(previous, o.channel)
+		channel.UpdateReselections(previous, o.channel, []record.RunningRelease{{}})
 		return nil
 	}
 	snapshot := *cache.snapshot
@@ -39,10 +41,23 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	past := status.DescribeReplacement(channel.Active)
 	past.HadNoPlan = hadNoPlan
 	channel.AddPastRollout(past)
-	if channel.UpdateReselections(previous, o.channel); hasNewPlan {
+	if channel.UpdateReselections(previous, o.channel, listRunningReleases(&snapshot, o.channel)); hasNewPlan {
 		return channel.selectFallback(&snapshot)
 	}
 	return checkRepetition(status, past, previous.GetChannel(o.channel), channel.Active)
+}
+
+// listRunningReleases returns the distinct releases of the servers of the channel. It has the zero value if one has no report.
+func listRunningReleases(snapshot *fleetstatus.Snapshot, channelName string) []record.RunningRelease {
+	isRunning := map[record.RunningRelease]bool{}
+	for _, server := range snapshot.ListServers(channelName) {
+		if report := server.Report.FindChannel(channelName); report == nil {
+			isRunning[record.RunningRelease{}] = true
+		} else if report.ActiveRelease != "" {
+			isRunning[record.RunningRelease{Name: report.ActiveRelease, Position: report.ActivePosition}] = true
+		}
+	}
+	return slices.Collect(maps.Keys(isRunning))
 }
 
 // checkRepetition refuses a rollback to the active release of channel while that is halted, may be so, or has an unfinished plan, since its new position would have

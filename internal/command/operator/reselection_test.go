@@ -12,12 +12,11 @@ import (
 	controller "rackswarm/internal/core/activation/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/test/knownissue"
 )
 
 // buildRollouts returns the state after one good rollout for each of steps, which is a release name, with "<" before it for a rollback.
 // "?" only stages the release, and "+" stages and activates it. Each rollout ends with outcome. The rollout of steps[index] has the sequence number index+1.
-func buildRollouts(steps []string, outcome string) record.State {
+func buildRollouts(steps []string, outcome string, running ...record.RunningRelease) record.State {
 	state := record.State{ActionChannel: record.DefaultChannel, Channels: map[string]record.Channel{}, CordonedNames: []string{"cordoned"}}
 	for _, step := range steps {
 		previous, channel := state.Clone(), &channelEdit{Channel: state.GetChannel(record.DefaultChannel), next: &state}
@@ -35,7 +34,7 @@ func buildRollouts(steps []string, outcome string) record.State {
 		}
 		if replaced != nil && replaced != channel.Active {
 			channel.AddPastRollout(record.PastRollout{Release: *replaced, IsGood: true, Outcome: outcome})
-			channel.UpdateReselections(previous, record.DefaultChannel)
+			channel.UpdateReselections(previous, record.DefaultChannel, running)
 		}
 		state.Channels[record.DefaultChannel] = channel.Channel
 	}
@@ -44,9 +43,17 @@ func buildRollouts(steps []string, outcome string) record.State {
 
 // selectCordonedRelease returns the release that a cordoned server runs if it has missed every step after steps[runningIndex].
 func selectCordonedRelease(steps []string, runningIndex int, outcome string) string {
-	report := controller.Report{RunningName: strings.TrimLeft(steps[runningIndex], "<?+"), RunningPosition: record.Position{Sequence: uint64(runningIndex + 1)}}
-	selected := controller.SelectRelease(buildRollouts(steps, outcome), record.DefaultChannel, topology.Member{Name: "cordoned"}, report, controller.Assignment{})
-	return cmp.Or(selected, &record.Release{Name: report.RunningName}).Name
+	return selectReleaseIn(buildRollouts(steps, outcome), describeStep(steps, runningIndex))
+}
+
+func describeStep(steps []string, index int) record.RunningRelease {
+	return record.RunningRelease{Name: strings.TrimLeft(steps[index], "<?+"), Position: record.Position{Sequence: uint64(index + 1)}}
+}
+
+func selectReleaseIn(state record.State, running record.RunningRelease) string {
+	report := controller.Report{RunningName: running.Name, RunningPosition: running.Position}
+	selected := controller.SelectRelease(state, record.DefaultChannel, topology.Member{Name: "cordoned"}, report, controller.Assignment{})
+	return cmp.Or(selected, &record.Release{Name: running.Name}).Name
 }
 
 func TestMissedRollbackOutlastsAnyNumberOfLaterReleases(t *testing.T) {
@@ -78,7 +85,7 @@ func TestMissedRollbackOutlastsAnyNumberOfLaterReleases(t *testing.T) {
 func TestCordonedServerFollowsTheLastRollbackThatConcernsIt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		steps, numbers, releaseCount := []string{"v1"}, []int{1}, 1
-		for range rapid.IntRange(1, record.MaxReselectionCount).Draw(t, "count") {
+		for range rapid.IntRange(1, record.RecentReselectionCount).Draw(t, "count") {
 			number, prefix := releaseCount+1, ""
 			if rapid.Bool().Draw(t, "isRollback") {
 				number, prefix = rapid.IntRange(1, releaseCount).Draw(t, "target"), "<"
@@ -98,24 +105,37 @@ func TestCordonedServerFollowsTheLastRollbackThatConcernsIt(t *testing.T) {
 
 func TestRepetitionsDisplaceNoRollback(t *testing.T) {
 	var releases []string
-	for index := range 2 * record.MaxReselectionCount {
+	for index := range 2 * record.RecentReselectionCount {
 		releases = append(releases, fmt.Sprint("later", index))
 	}
 	steps := []string{"v1", "v2", "<v1"}
 	for _, name := range releases {
 		steps = append(steps, name, name)
 	}
-	require.Len(t, buildRollouts(steps, "").GetChannel(record.DefaultChannel).Reselections, record.MaxReselectionCount)
+	require.Len(t, buildRollouts(steps, "").GetChannel(record.DefaultChannel).Reselections, record.RecentReselectionCount)
 	require.Equal(t, "v1", selectCordonedRelease(steps, 1, ""))
 }
 
 func TestCordonedServerFollowsARollbackBeyondTheReselectionLimit(t *testing.T) {
-	steps := []string{"v1", "v2", "<v1"}
-	for index := range record.MaxReselectionCount + 1 {
-		require.Equal(t, "v1", selectCordonedRelease(steps, 1, ""), index)
-		steps = append(steps, fmt.Sprint("good", index), fmt.Sprint("bad", index), fmt.Sprint("<good", index))
+	const stoppedCount, rollbackCount = 40, 100
+	var steps []string
+	var stopped []record.RunningRelease // each on the release that the next step withdraws
+	for index := range rollbackCount {
+		if steps = append(steps, fmt.Sprint("good", index), fmt.Sprint("bad", index), fmt.Sprint("<good", index)); index < stoppedCount {
+			stopped = append(stopped, describeStep(steps, len(steps)-2))
+		}
 	}
-	actual := selectCordonedRelease(steps, 1, "")
-	require.Contains(t, []string{"v1", "v2"}, actual)
-	knownissue.ExpectFailure(t, "the record has dropped the rollback, so the server keeps the withdrawn release", actual == "v2")
+	for name, test := range map[string]struct {
+		running       []record.RunningRelease
+		expectedCount int
+	}{
+		"known releases":  {stopped, stoppedCount + record.RecentReselectionCount},
+		"missing reports": {[]record.RunningRelease{{}}, rollbackCount - 1},
+	} {
+		state := buildRollouts(steps, "", test.running...)
+		require.Len(t, state.GetChannel(record.DefaultChannel).Reselections, test.expectedCount, name)
+		for index, running := range stopped {
+			require.Equal(t, fmt.Sprint("good", index), selectReleaseIn(state, running), name)
+		}
+	}
 }
