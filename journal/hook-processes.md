@@ -21,7 +21,7 @@ at its next line, while the hook counted as succeeded. And `Pdeathsig` ends only
 | A lock that the children inherit | A server that a successful hook started would hold it for good. |
 | **The same shell kills the hook's group when its pipe from the agent closes** | Chosen. It misses `setsid` and `timeout`, which leave the group. At first it led that group, which broke `kill -- -$$` in a hook. |
 | **A variable in the environment, found through `/proc`** | Chosen too, after a timeout and at the next start. It misses `env -i`, which the group catches. |
-| A supervisor that is a child subreaper | It becomes the hook's parent in place of the agent. A shell cannot make that call, and the agent's binary takes 24 ms and 30 MB for each health check. |
-| **A value of the soft `RLIMIT_LOCKS` for each run** | Chosen too. Linux does not enforce that limit, and a process keeps it after a double fork with `setsid` and `env -i`. Under a finite hard limit, `RLIMIT_RSS` or `RLIMIT_RTTIME` carries the value. |
+| A parent that is a child subreaper | Chosen only where the next row does not fit. A shell cannot make that call, and the agent's binary takes 24 ms and 30 MB for each health check. The hook's own shell as the subreaper would release its orphans at the SIGTERM of a cancellation. |
+| **A value of the soft `RLIMIT_LOCKS` for each run** | Chosen too. Linux does not enforce that limit, and a process keeps it after a double fork with `setsid` and `env -i`. It needs an infinite hard limit, which is the default. |
 
 A successful hook that leaves a server running now returns at once; before, it waited 1 s for the pipe to close.

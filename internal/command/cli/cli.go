@@ -19,6 +19,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"rackswarm/internal/command/operator"
+	"rackswarm/internal/core/activation/runner"
 	"rackswarm/internal/service/monitoring"
 	"rackswarm/internal/support/memorylimit"
 )
@@ -61,6 +62,7 @@ func (e exitError) Unwrap() error { return e.error }
 // Main runs the command in os.Args and returns its exit code. The first SIGINT,
 // SIGTERM or SIGHUP cancels the command, and a later one terminates the process.
 func Main() int {
+	runner.RunAsReaper()
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		signals = append(signals, syscall.SIGHUP)

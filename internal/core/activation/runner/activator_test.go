@@ -22,7 +22,10 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	RunAsReaper()
+	goleak.VerifyTestMain(m)
+}
 
 // testServer has a grant for its active release, and holds every release that was active.
 type testServer struct {

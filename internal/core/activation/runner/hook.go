@@ -99,6 +99,10 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
 	command.WaitDelay = hookKillDelay
+	hasReaper := !canMarkProcesses()
+	if hasReaper { // It replaces gateScript, and sends SIGKILL itself.
+		command.Path, command.Args, command.WaitDelay = "/proc/self/exe", append([]string{reaperName, "/bin/sh", "-c"}, command.Args[4:]...), 0
+	}
 	gate, err := command.StdinPipe()
 	if err != nil {
 		return err
@@ -115,8 +119,10 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 		input.onStart()
 	}
 	processes := hookProcesses{id: input.id}
-	_ = processes.markProcess(command.Process.Pid) // The process group and the environment still identify most descendants.
-	supervisor.attach(command.Process.Pid, processes.computeMarker())
+	if !hasReaper {
+		_ = processes.markProcess(command.Process.Pid) // It fails only for a process that has ended.
+		supervisor.attach(command.Process.Pid, processes.computeMarker())
+	}
 	_, _ = fmt.Fprintln(gate) // Wait reports a process that has ended.
 	if err = waitForExit(ctx, command); err != nil && ctx.Err() != nil {
 		err = errors.Join(fmt.Errorf("timed out after %s", timeout), processes.killAll(context.WithoutCancel(ctx), killTimeout))

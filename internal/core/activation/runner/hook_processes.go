@@ -19,40 +19,34 @@ import (
 
 // hookProcesses finds the processes of one run of a hook: those with its marker, or with id in their
 // environment, and their descendants.
-type hookProcesses struct{ id string }
+type hookProcesses struct {
+	id string
+	// isReaper is set in the reaper of the hook, all of whose children belong to that.
+	isReaper bool
+}
 
-// markerResources are the limits that can carry a marker, in order of preference. Linux does not enforce the
-// first two, and a marker in the third is over 100,000 years.
-var markerResources = []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RSS, unix.RLIMIT_RTTIME}
-
-// computeMarker returns the soft limit of the processes for one of markerResources. A process keeps
+// computeMarker returns the soft RLIMIT_LOCKS of the processes, which Linux does not enforce. A process keeps
 // that after it has left its session, its environment and its parent. See journal/hook-processes.md.
 func (h hookProcesses) computeMarker() uint64 {
 	digest := sha256.Sum256([]byte(h.id))
 	return binary.BigEndian.Uint64(digest[:])>>2 | 1<<62
 }
 
-// markProcess gives the process, and so each that it starts later, the marker in the first of markerResources without a hard limit.
+// canMarkProcesses reports whether the hard RLIMIT_LOCKS, which the hooks inherit, admits a marker.
+func canMarkProcesses() bool {
+	var limit unix.Rlimit
+	return unix.Getrlimit(unix.RLIMIT_LOCKS, &limit) == nil && limit.Max == unix.RLIM_INFINITY
+}
+
+// markProcess gives the marker to the process, and so to each that it starts later.
 func (h hookProcesses) markProcess(processID int) error {
-	for _, resource := range markerResources {
-		var limit unix.Rlimit
-		if err := unix.Prlimit(processID, resource, nil, &limit); err != nil {
-			return err
-		}
-		isEnforced := resource == unix.RLIMIT_RTTIME && limit.Cur != unix.RLIM_INFINITY
-		if limit.Cur = h.computeMarker(); limit.Cur <= limit.Max && !isEnforced {
-			return unix.Prlimit(processID, resource, &limit, nil)
-		}
-	}
-	return errors.New("RLIMIT_LOCKS, RLIMIT_RSS and RLIMIT_RTTIME are all finite")
+	return unix.Prlimit(processID, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: h.computeMarker(), Max: unix.RLIM_INFINITY}, nil)
 }
 
 // hasMarker is false for a process that has exited, or belongs to another user.
 func hasMarker(processID int, marker uint64) bool {
-	return slices.ContainsFunc(markerResources, func(resource int) bool {
-		var limit unix.Rlimit
-		return unix.Prlimit(processID, resource, nil, &limit) == nil && limit.Cur == marker
-	})
+	var limit unix.Rlimit
+	return unix.Prlimit(processID, unix.RLIMIT_LOCKS, nil, &limit) == nil && limit.Cur == marker
 }
 
 // listRunning returns the IDs of the processes, without zombies whose threads have all exited.
@@ -70,7 +64,7 @@ func (h hookProcesses) listRunning() (processIDs []int, err error) {
 			continue
 		}
 		variables, _ := process.Environ() // fails for a process that has exited, or belongs to another user
-		if hasMarker(process.PID, marker) || slices.Contains(variables, hookIDVariable+"="+h.id) {
+		if h.isReaper && stat.PPID == os.Getpid() || hasMarker(process.PID, marker) || slices.Contains(variables, hookIDVariable+"="+h.id) {
 			found = append(found, stat)
 		} else {
 			children[stat.PPID] = append(children[stat.PPID], stat)

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
@@ -15,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/support/wakeup"
-	"rackswarm/test/knownissue"
 )
 
 // newHookInput returns an input whose release path, $2, is a new directory.
@@ -64,26 +64,20 @@ func TestCancelledHookLeavesNoProcess(t *testing.T) {
 	}
 }
 
+// orphanScript starts a process that leaves its session, environment and parent, and holds a lock until the working directory is removed.
+const orphanScript = `(setsid env -i flock lock sh -c 'touch started; while test -e started; do sleep 0.1; done' >/dev/null 2>&1 &); touch orphaned; sleep 600`
+
 // The supervisor sees only that its control pipe closes, as when the agent is killed.
 func TestSupervisorKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
-	for _, finiteResources := range [][]int{nil, {unix.RLIMIT_LOCKS}, {unix.RLIMIT_LOCKS, unix.RLIMIT_RSS}} {
-		requireKilledDescendants(t, finiteResources)
-	}
-}
-
-func requireKilledDescendants(t *testing.T, finiteResources []int) {
-	t.Helper()
 	directory := t.TempDir()
 	supervisor, err := startSupervisor(io.Discard)
 	require.NoError(t, err)
 	defer supervisor.close()
-	command := exec.Command("/bin/sh", "-c", `read -r line; `+
-		`(setsid env -i flock lock sh -c 'touch started; while test -e started; do sleep 0.1; done' >/dev/null 2>&1 &); sleep 600`)
+	command := exec.Command("/bin/sh", "-c", "read -r line; "+orphanScript)
 	command.Dir, command.SysProcAttr = directory, &unix.SysProcAttr{Setpgid: true}
 	gate, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	setFiniteLimits(t, command.Process.Pid, finiteResources)
 	processes := hookProcesses{id: directory}
 	require.NoError(t, processes.markProcess(command.Process.Pid))
 	supervisor.attach(command.Process.Pid, processes.computeMarker())
@@ -95,46 +89,37 @@ func requireKilledDescendants(t *testing.T, finiteResources []int) {
 	require.Eventually(t, func() bool { return !isLocked(t, filepath.Join(directory, "lock")) }, 30*time.Second, 10*time.Millisecond)
 }
 
-func TestProcessWithAFiniteLockLimitGetsItsMarker(t *testing.T) {
-	for _, finiteResources := range [][]int{{unix.RLIMIT_LOCKS}, {unix.RLIMIT_LOCKS, unix.RLIMIT_RSS}} {
-		command := exec.CommandContext(t.Context(), "sleep", "600")
-		require.NoError(t, command.Start())
-		t.Cleanup(func() { _ = command.Wait() })
-		setFiniteLimits(t, command.Process.Pid, finiteResources)
-		processes := hookProcesses{id: t.TempDir()}
-		require.NoError(t, processes.markProcess(command.Process.Pid))
-		processIDs, err := processes.listRunning()
-		require.NoError(t, err)
-		require.Equal(t, []int{command.Process.Pid}, processIDs)
-	}
-}
-
-func TestOrphanOfAHookIsFoundIfEveryMarkerLimitIsFinite(t *testing.T) {
+// The reaper sees only that its stdin closes, as when the agent is killed.
+func TestReaperKillsTheDescendantsOfAnInterruptedHook(t *testing.T) {
 	directory := t.TempDir()
-	// The orphan holds the lock until the test's directory is removed.
-	command := exec.CommandContext(t.Context(), "/bin/sh", "-c", `read -r line; `+
-		`setsid env -i flock lock sh -c 'touch started; while test -e started; do sleep 0.1; done' >/dev/null 2>&1 &`)
-	processes := hookProcesses{id: directory}
-	command.Dir, command.Env = directory, append(os.Environ(), hookIDVariable+"="+processes.id)
+	command := &exec.Cmd{Path: "/proc/self/exe", Args: []string{reaperName, "/bin/sh", "-c", orphanScript}, Dir: directory, Env: append(os.Environ(), hookIDVariable+"="+directory)}
 	gate, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	setFiniteLimits(t, command.Process.Pid, markerResources)
-	_ = processes.markProcess(command.Process.Pid) // A hook runs without a marker too.
-	require.NoError(t, gate.Close())
-	require.NoError(t, command.Wait())
+	_, err = io.WriteString(gate, "\n")
+	require.NoError(t, err)
 	waitForFile(t, filepath.Join(directory, "started"))
+	waitForFile(t, filepath.Join(directory, "orphaned"))
 
-	require.NoError(t, processes.killAll(t.Context(), time.Minute))
-	knownissue.ExpectFailure(t, "if RLIMIT_LOCKS, RLIMIT_RSS and RLIMIT_RTTIME are all finite, a process that has left its session, "+
-		"environment and parent outlives its cancelled hook", isLocked(t, filepath.Join(directory, "lock")))
+	require.NoError(t, gate.Close())
+	require.Error(t, command.Wait())
+	require.False(t, isLocked(t, filepath.Join(directory, "lock")))
 }
 
-func setFiniteLimits(t *testing.T, processID int, resources []int) {
-	t.Helper()
-	for _, resource := range resources {
-		require.NoError(t, unix.Prlimit(processID, resource, &unix.Rlimit{Cur: 1024, Max: 1024}, nil))
+// A hard limit cannot be raised again, so another process repeats the tests of hooks under it.
+func TestOrphanOfAHookIsFoundIfEveryMarkerLimitIsFinite(t *testing.T) {
+	command := exec.CommandContext(t.Context(), "/bin/sh", "-c", `read -r line; exec "$@"`, "sh", os.Args[0], "-test.v", "-test.run", "^Test(CancelledHook|Hook|ServerStartedByHook)")
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	gate, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	for _, resource := range []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RSS, unix.RLIMIT_RTTIME} {
+		require.NoError(t, unix.Prlimit(command.Process.Pid, resource, &unix.Rlimit{Cur: 1024, Max: 1024}, nil))
 	}
+	require.NoError(t, gate.Close())
+	require.NoError(t, command.Wait(), "%s", &output)
+	require.Contains(t, output.String(), "--- PASS: TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment")
 }
 
 func TestCancelledHookLeavesNoOrphanInANewSessionWithoutEnvironment(t *testing.T) {

@@ -16,12 +16,12 @@ import (
 const supervisorScript = `trap '' TERM
 kill_processes() {
 	kill -s KILL -- "-$1"
-	for path in $(LC_ALL=C command -p grep -ls "^Max [a-z ]* $2 " /proc/[0-9]*/limits); do
+	for path in $(LC_ALL=C command -p grep -ls "^Max file locks  *$2 " /proc/[0-9]*/limits); do
 		path=${path#/proc/}
 		kill -s KILL "${path%/limits}"
 	done
 }
-{ read -r group marker && { read -r line || kill_processes "$group" "$marker"; }; } <&3 >/dev/null &
+{ read -r group marker && [ -n "$marker" ] && { read -r line || kill_processes "$group" "$marker"; }; } <&3 >/dev/null &
 command -p cat
 command -p cat >/dev/null
 wait`
