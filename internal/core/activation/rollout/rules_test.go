@@ -104,6 +104,17 @@ func TestHaltByAMajorityOutlastsJoiningServers(t *testing.T) {
 	require.False(t, f.advance().HasHalt())
 }
 
+func TestFailuresThatACordonHidAtTheSuccessHaltAgainAfterIt(t *testing.T) {
+	f := newTestFleet()
+	f.loadActive(time.Minute, listIndexes(16)...)
+	f.failActive(0, 8)
+	require.True(t, f.advance().IsHalted())
+	f.fleet.CordonedNames = []string{"s00", "s08"}
+	require.Equal(t, ResultSucceeded, f.advance().Result)
+	f.fleet.CordonedNames = nil
+	require.True(t, f.advance().IsHalted())
+}
+
 func TestFailuresHaltTheirRackAndThenEveryRack(t *testing.T) {
 	for name, test := range map[string]struct {
 		failedIndexes []int

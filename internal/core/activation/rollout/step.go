@@ -161,7 +161,7 @@ func (s *scope) isNewServer(server *Server) bool {
 	return server.isReporting() && server.Report.RunningName == "" && len(s.channel.PastRollouts) > 0
 }
 
-// markSucceeded ends rollout. Its failures halt nothing from now on, and those at earlier positions of its release end.
+// markSucceeded ends rollout. The failures that it has tolerated halt nothing from now on, and those at earlier positions of its release end.
 func (p *pass) markSucceeded(rollout *Rollout) {
 	*rollout = Rollout{
 		Position: rollout.Position, ReleaseName: rollout.ReleaseName, Result: ResultSucceeded,
@@ -171,7 +171,7 @@ func (p *pass) markSucceeded(rollout *Rollout) {
 		if entry.Phase == PhaseFaulted {
 			entry.Phase, entry.Cause = PhaseFormer, ""
 		}
-		entry.IsExempt = entry.IsExempt || entry.Cause != ""
+		entry.IsExempt = entry.IsExempt || entry.Cause != "" && !p.fleet.IsCordoned(name)
 		rollout.Entries[name] = entry
 	}
 	for _, earlier := range p.Rollouts[:slices.Index(p.Rollouts, rollout)] {
