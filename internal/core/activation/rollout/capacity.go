@@ -16,8 +16,10 @@ const (
 	outageBroken
 	// outageAbsent is that of an absent server with a grant, or whose last report was out of service.
 	outageAbsent
-	// outageActivating is that of a server with a grant, a drain or a hook, in any channel.
-	outageActivating
+	// outageDrained is that of a server that reports a drain or a hook, in any channel.
+	outageDrained
+	// outageGranted is that of a present server with a grant, in any channel.
+	outageGranted
 )
 
 // rack is the capacity of the uncordoned servers with hooks at one location, over all channels.
@@ -30,9 +32,9 @@ type rack struct {
 }
 
 type refusal struct {
-	rollout  *Rollout
-	group    *pass
-	isBroken bool
+	rollout *Rollout
+	group   *pass
+	own     outage
 }
 
 // measureCapacity returns each rack that has a server with hooks, or a grant.
@@ -73,7 +75,7 @@ func (p *pass) classifyReport(server *Server) outage {
 	case server.isAbsent():
 		return outageNone
 	case server.Report.IsOutOfService:
-		return outageActivating
+		return outageDrained
 	case server.isBroken() && SelectRelease(p.fleet, p.name, server.Member, server.Report, Assignment{BlockedPositions: p.listBlockedPositions(p.channel, server.Member, server.Report)}) != nil:
 		return outageBroken
 	default:
@@ -99,7 +101,7 @@ func classifyEntry(server *Server, entry Entry) outage {
 	case server == nil, server.isAbsent():
 		return outageAbsent
 	default:
-		return outageActivating
+		return outageGranted
 	}
 }
 
@@ -107,21 +109,21 @@ func classifyEntry(server *Server, entry Entry) outage {
 // channel of the server, so the limit applies to the whole rack, and to the subscribers of each of those among it.
 func (r *rack) takeSlot(next request) bool {
 	name := next.server.Name
-	if r.outages[name] == outageActivating {
+	if r.outages[name] == outageDrained || next.server.Report.IsOutOfService {
 		return r.canContinueOutage(next)
 	}
 	lacksSlot := func(group *pass) bool {
 		if group != nil && !group.hasSubscriberWithHooks(name) {
 			return false
 		}
-		key := refusal{next.rollout, group, r.outages[name] == outageBroken}
+		key := refusal{next.rollout, group, r.outages[name]}
 		r.isFull[key] = r.isFull[key] || !r.hasSlot(next, group)
 		return r.isFull[key]
 	}
 	if lacksSlot(nil) || slices.ContainsFunc(r.passes, lacksSlot) {
 		return false
 	}
-	r.outages[name] = outageActivating
+	r.outages[name] = outageGranted
 	return true
 }
 
@@ -135,29 +137,30 @@ func (p *pass) hasSubscriberWithHooks(nodeName string) bool {
 func (r *rack) canContinueOutage(next request) bool {
 	servers := next.racks[next.server.Location]
 	grantCount := countFunc(servers, func(server *Server) bool {
-		return r.outages[server.Name] == outageActivating && !server.isAbsent() && next.rollout.Entries[server.Name].Phase == PhaseGranted
+		return r.outages[server.Name] >= outageDrained && !server.isAbsent() && next.rollout.Entries[server.Name].Phase == PhaseGranted
 	})
 	return grantCount < max(countSlots(servers), 1)
 }
 
-// hasSlot applies the limit of the subscribers of group, or that of the whole rack if group is nil.
+// hasSlot applies the limit of the subscribers of group, or that of the whole rack if group is nil. A grant
+// in another channel does not exempt the server, since that may be a rollback with the slot of an absent server.
 func (r *rack) hasSlot(next request, group *pass) bool {
 	servers := slices.Collect(maps.Values(r.servers))
 	if group != nil {
 		servers = group.racks[next.server.Location]
 	}
-	var counts [outageActivating + 1]int
+	var counts [outageGranted + 1]int
 	keepsSlots := getMaxFailureCount(servers) > 0
 	for name, kind := range r.outages {
 		switch {
-		case group != nil && group.byName[name] == nil && !group.hasRunningOutage(name):
+		case name == next.server.Name, group != nil && group.byName[name] == nil && !group.hasRunningOutage(name):
 		case kind == outageAbsent && keepsSlots && r.holdsLastSlot(name, next):
-			counts[outageActivating]++
+			counts[outageGranted]++
 		case kind != outageBroken || r.outages[next.server.Name] != outageBroken:
 			counts[kind]++
 		}
 	}
-	return counts[outageActivating]+counts[outageBroken] < max(countSlots(servers)-counts[outageAbsent], 1)
+	return counts[outageGranted]+counts[outageDrained]+counts[outageBroken] < max(countSlots(servers)-counts[outageAbsent], 1)
 }
 
 // holdsLastSlot reports whether an absent server withholds even the last slot from next. It leaves that to a later

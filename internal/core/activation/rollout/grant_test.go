@@ -101,8 +101,11 @@ func TestLimitOfAChannelHoldsForServersWithAGrantInAnother(t *testing.T) {
 	require.Equal(t, []int{0}, listGrantedIndexes(Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own}}), fleet, own))
 
 	state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"other": other}})
-	state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own, "other": other}})
-	require.Equal(t, []int{0}, listGrantedIndexes(state, fleet, own))
+	input := Input{Fleet: fleet, Servers: map[string][]Server{"llm": own, "other": other}}
+	state = Advance(state, input)
+	require.Empty(t, listGrantedIndexes(state, fleet, own))
+	other[1].Report = other[2].Report
+	require.Equal(t, []int{0}, listGrantedIndexes(Advance(state, input), fleet, own))
 }
 
 func TestGrantKeepsTheLimitOfEveryChannelOfItsServer(t *testing.T) {
@@ -125,6 +128,18 @@ func TestAbsentServerOfAnotherRolloutLeavesTheLastSlotOnlyToARollback(t *testing
 		state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own, "other": own}})
 		require.Equal(t, expected, listGrantedIndexes(state, fleet, own), "isRollback=%t", isRollback)
 	}
+}
+
+func TestNoReleaseSharesTheSlotThatOnlyARollbackMayTake(t *testing.T) {
+	fleet, servers := newLargeFleet()
+	own := servers[:4]
+	state := Advance(State{}, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own}})
+	rollback := *fleet.Channels["llm"].Active
+	own[0].Presence, rollback.IsRollback = PresenceSilent, true
+	fleet.Channels["other"] = record.Channel{Active: &rollback}
+	state = Advance(state, Input{Fleet: fleet, Servers: map[string][]Server{"llm": own, "other": own}})
+	require.Equal(t, PhaseGranted, state.Channels["other"].FindRollout(rollback.Position).GetEntry(own[1].Name).Phase)
+	require.Equal(t, []int{0}, listGrantedIndexes(state, fleet, own))
 }
 
 func TestSecondHalfOfALargeRackWaitsForTheSoak(t *testing.T) {
