@@ -78,3 +78,8 @@ An origin needs about 100 bytes for each distinct stored piece, and 20 for each 
 An agent holds 40 bytes for each piece of every local release while it downloads a successor, so a fourth release of a million pieces would exceed 256 MiB (extrapolated).
 
 Default cuts give 1 TB pieces of 4 MiB. With tensor boundaries that is 239,000 to 358,000 of them, and up to 392,000 just below the next doubling (`TestDefaultCutsOfLargeModelsStayFarBelowThePieceLimit`).
+
+## Many files
+
+With 240,000 files of 1,500 bytes, an agent peaked at 427 MiB during a fix. In a heap profile at 100,000 files, 34 of 146 MB were the paths of the files from which the fix copies, which every measurement of the disk's usage held in a set.
+That set now has their 64-bit hashes, and the peak is 355 MiB (measured, one run each).

@@ -8,7 +8,7 @@
 
 **Fix.** After a round in which no other peer has answered, the server repeats the last one that has. If that is silent too, it tries every peer in turn, with 4 more in each round, up to 32. The confirmation asks the same peer.
 
-**Result.** Measured in the same fleet on loaded cores, for two releases in a row. With only the change to the gossip, the three servers had the first record within 5 s, but switched after 38 s, 58 s and over 150 s. With both, they switched after 15 to 23 s, and for the second release after 5 to 7 s.
+**Result.** Measured in the same fleet on loaded cores, for two releases in a row. Before, one of the three servers switched after 130 s, and the others had no record after 150 s. With only the change to the gossip, the three servers had the first record within 5 s, but switched after 38 s, 58 s and over 150 s. With both, they switched after 15 to 23 s, and for the second release after 5 to 7 s.
 
 **Cost.** A server that reaches no peer dials 34 in each round of 4 s instead of 9. The first search takes up to 80 s among 480 nodes (calculated); it starts when the links fail, not at the next command.
 

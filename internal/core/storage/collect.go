@@ -216,14 +216,14 @@ func (s *Store) removeTree(ctx context.Context, root string) error {
 
 // removeFiles removes the regular files below root that are not in kept, as far as it is
 // permitted to. Files that other releases share through hard links keep their seals.
-func (s *Store) removeFiles(ctx context.Context, root string, kept pathSet) error {
+func (s *Store) removeFiles(ctx context.Context, root string, kept pathHashSet) error {
 	s.handles.evictDirectory(root)
 	mountPoints := listMountPoints(root)
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if _, isMountPoint := mountPoints[path]; isMountPoint && err == nil && entry.IsDir() {
 			return fs.SkipDir
 		}
-		if _, isKept := kept[path]; err == nil && !isKept && entry.Type().IsRegular() {
+		if err == nil && !kept.hasPath(path) && entry.Type().IsRegular() {
 			err = s.seals.changeLinks(path, func(fileStatus) error { return s.disk.removeAll(path) })
 		}
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {

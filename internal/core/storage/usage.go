@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/volume"
 	"rackswarm/internal/format/manifest"
@@ -20,13 +22,23 @@ type deletable struct {
 	isUnusedPart bool
 }
 
+// pathHashSet takes a tenth of the memory of a pathSet. After a collision of 64 bits it has one path too many, which only keeps a file.
+type pathHashSet map[uint64]struct{}
+
+func (s pathHashSet) addPath(path string) { s[xxh3.HashString(path)] = struct{}{} }
+
+func (s pathHashSet) hasPath(path string) bool {
+	_, isPresent := s[xxh3.HashString(path)]
+	return isPresent
+}
+
 // diskUsage describes a store to the retention planner.
 type diskUsage struct {
 	retention.State
 
 	store       *Store
 	items       []deletable // by index in State.Releases
-	sourcePaths pathSet     // the files from which open releases copy
+	sourcePaths pathHashSet // the files from which open releases copy
 	// pendingClones holds, by source path, the ranges that open releases have yet to clone.
 	pendingClones map[string][]volume.PendingClone
 }
@@ -47,7 +59,7 @@ func (s *Store) listUsage() (*diskUsage, error) {
 	}
 	slices.SortFunc(ids, compareDigests)
 	ids = slices.Compact(ids)
-	u := &diskUsage{store: s, sourcePaths: make(pathSet), pendingClones: make(map[string][]volume.PendingClone)}
+	u := &diskUsage{store: s, sourcePaths: pathHashSet{}, pendingClones: make(map[string][]volume.PendingClone)}
 	for _, id := range ids {
 		u.items = append(u.items, deletable{id: id})
 		u.Releases = append(u.Releases, retention.Release{Priority: s.getPriority(id), WriteTime: s.readWriteTime(id)})
@@ -57,7 +69,8 @@ func (s *Store) listUsage() (*diskUsage, error) {
 		u.Releases[user].IsOpen = true
 		for file := range r.listSourceFiles() {
 			if index := slices.Index(ids, file.release.id); index >= 0 {
-				u.Releases[index].IsSource, u.sourcePaths[file.getPath()] = true, struct{}{}
+				u.Releases[index].IsSource = true
+				u.sourcePaths.addPath(file.getPath())
 			}
 		}
 		u.addPendingClones(r, user)
@@ -132,7 +145,7 @@ func (u *diskUsage) measureRelease(ctx context.Context, meter *volume.Meter, ind
 		u.items, u.Releases = append(u.items, deletable{id, true}), append(u.Releases, release)
 	}
 	return filepath.WalkDir(u.store.GetReleasePath(id), func(path string, _ fs.DirEntry, err error) error {
-		if _, isSource := u.sourcePaths[path]; isSource {
+		if u.sourcePaths.hasPath(path) {
 			meter.AddFile(path, []int{index}, u.pendingClones[path])
 		} else if err == nil {
 			meter.AddFile(path, []int{unusedIndex}, nil)
