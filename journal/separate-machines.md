@@ -113,3 +113,15 @@ The uplinks dropped 57,000 and 61,000 packets. These two clusters used 123 core-
 **Question.** How long does the main job take on 480 separate machines with 1 MiB pieces, sites 40 ms apart and 0.1% loss, and what is the highest rate that they carry?
 One machine cannot answer it: it holds 480 copies only of a release with a hundred such pieces, and its delay line shares the agents' cores.
 A cluster of 43 machines, with two servers in each rack, first finds the rate.
+
+Measured once each with a floor of 60 s. Gateways had three cores, and servers one:
+
+| Commit | MTU | Uplinks | Floors: median, last | Busiest machine |
+|---|---|---|---|---|
+| `c0ddc4a6` | 8950 | 200 Mbit | 1.07, 1.10 | 0.83 |
+| `575d27ee` | 8950 | 200 Mbit | 1.06, 1.18 | 0.86 |
+| `575d27ee` | 8950 | 300 Mbit | 1.08, 1.09 | 0.92 |
+| `575d27ee` | 8950 | 400 Mbit | 1.16, 1.40 | 0.82, as a mean that includes the tail |
+| `575d27ee` | 1450 | 150 Mbit | 1.26, 1.34 | 0.72 |
+
+So one core carries about 300 Mbit with large packets, of which the agent uses a fifth and the tunnel most of the rest. Large packets also make 0.1% loss six times rarer per byte, so the full fleet runs with both sizes.
