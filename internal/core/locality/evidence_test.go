@@ -62,6 +62,28 @@ func TestPlacementsAreWithdrawnOnceTheBottleneckIsGone(t *testing.T) {
 	}
 }
 
+func TestRoutersPlaceMislabeledServersWithSlowPorts(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 6))
+		n := newNetwork(3, 1, 2+random.IntN(2), 4)
+		for index, current := range n.hosts {
+			if index%4 > 1 {
+				current.portRate = []float64{portRate, uplinkRate, uplinkRate / 2}[random.IntN(3)]
+			}
+		}
+		switch seed % 3 {
+		case 0:
+			n.relabelRacks(getZone)
+		case 1:
+			n.relabelRacks(getName)
+		default:
+			n.hosts[random.IntN(len(n.hosts))].Location = n.hosts[random.IntN(len(n.hosts))].Location
+		}
+		n.runSurvey(t, 0)
+		n.requireRealRacks(t, "seed %d", seed)
+	}
+}
+
 func TestHiddenPodsAreFoundByQueueDelay(t *testing.T) {
 	for _, layout := range [][3]int{{2, 2, 1}, {3, 4, 1}, {2, 8, 4}, {5, 3, 2}, {8, 20, 10}} {
 		for name, getRack := range map[string]func(*host) string{"rack labels": func(current *host) string { return current.Rack }, "one label": getZone} {

@@ -52,7 +52,12 @@ func (p *planner) splitSegment(segment []*node, isFlat bool, labels labelSizes) 
 	if p.isAwaiting {
 		return sets
 	}
-	return p.dissolveUnprovenSets(dissolveSlowSets(sets, scale), labels)
+	// Where routers delimit the racks, the sole nodes beside one cluster have slow ports, and belong to it whatever their labels.
+	sets = dissolveSlowSets(sets, scale)
+	if isRouted := !isFlat || labels.hasMembersOutside(segment); isRouted && len(slices.DeleteFunc(slices.Clone(sets), isSole)) <= 1 {
+		return [][]*node{segment}
+	}
+	return p.dissolveUnprovenSets(sets, labels)
 }
 
 // dissolveSlowSets makes sole nodes of each slow set that is not far faster inside than outward, such as two servers with slow ports.

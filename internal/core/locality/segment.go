@@ -37,6 +37,12 @@ func (l labelSizes) isWholeRack(set []*node) bool {
 
 func (l labelSizes) areWholeRacks(a, b []*node) bool { return l.isWholeRack(a) && l.isWholeRack(b) }
 
+// hasMembersOutside reports whether a label of set has further members.
+func (l labelSizes) hasMembersOutside(set []*node) bool {
+	sizes := countLabels(set)
+	return slices.ContainsFunc(set, func(current *node) bool { return sizes[current.Location] < l[current.Location] })
+}
+
 // findSegments divides the measured nodes by the routers between them. No rack extends beyond its segment.
 func (p *planner) findSegments(nodes []*node) [][]*node {
 	p.requestChain(nodes, compareLabels, false)

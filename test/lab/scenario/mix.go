@@ -19,6 +19,8 @@ const (
 	mixFleetRate = 600e6
 	// mixRolloutSeconds is the bound of a rollout.
 	mixRolloutSeconds = 24
+	// minMixPieceCount lengthens a rollout with large pieces, since each hop delays a pipeline by at least one.
+	minMixPieceCount = 150
 	// mixCleanTarget is the allowed multiple of the limit without any condition.
 	mixCleanTarget = 1.2
 )
@@ -76,7 +78,7 @@ func (s *Scenario) generateMix(seed uint64) {
 	}
 	t.UplinkRate = Rate(math.Round(mixFleetRate/1e6/float64(serverCount)) * 1e6)
 	t.RelativeRates, s.Fleet.Locations = map[string]float64{"s?:s?": chooseOne(m.random, 1.0, siteLinkRateFactor)}, map[string]string{}
-	m.layout, s.Fleet.AgentThreads, s.Timeout = t.BuildLayout(), 2, Duration{6 * mixRolloutSeconds * time.Second}
+	m.layout, s.Fleet.AgentThreads, s.Timeout = t.BuildLayout(), 2, Duration{5 * time.Minute}
 	s.Steps = []Step{{Action: "publish", Release: "v1", After: Duration{3 * time.Second}}, {Action: "wait", Release: "v1", Max: limitPathBounds(1)}}
 
 	target, isApplied := mixCleanTarget, map[string]bool{}
@@ -89,7 +91,7 @@ func (s *Scenario) generateMix(seed uint64) {
 			descriptions, target, isApplied[current.group] = append(descriptions, description), max(target, current.target), true
 		}
 	}
-	s.Description, s.Release.Size = strings.Join(descriptions, ", "), Size(t.ComputeMaxSingleCopyRate()*mixRolloutSeconds/8)
+	s.Description, s.Release.Size = strings.Join(descriptions, ", "), max(Size(t.ComputeMaxSingleCopyRate()*mixRolloutSeconds/8), minMixPieceCount*s.Release.PieceSize)
 	// The slowest path may be faster than what the links can supply to all servers together.
 	var rates RateHistory
 	rates.AddPeriod(*t, 0, func(string) float64 { return 1 })
