@@ -19,6 +19,7 @@ type kubernetesTopologyCommand struct {
 	OutputFile        string   `help:"File to write, for the --config of an agent or origin." placeholder:"FILE" required:""`
 	SiteLabel         string   `default:"topology.kubernetes.io/region" help:"Label whose value is the site." placeholder:"KEY"`
 	RackLabel         string   `default:"topology.kubernetes.io/zone" help:"Label whose value is the rack." placeholder:"KEY"`
+	PodLabel          string   `help:"Label whose value is the group of racks behind one spine link, if the Node has it. The rack is then POD/RACK." placeholder:"KEY"`
 	DefaultSite       string   `help:"Site of a Node without --site-label, which is otherwise an error." placeholder:"NAME"`
 	DefaultRack       string   `help:"Rack of a Node without --rack-label, which is otherwise an error." placeholder:"NAME"`
 	CopyLabel         []string `help:"Give the agent the label KEY with the value of this Node label, if the Node has it. Repeatable." placeholder:"KEY=NODE_LABEL"`
@@ -36,6 +37,9 @@ func (c *kubernetesTopologyCommand) Run(ctx context.Context, environment *enviro
 		if settings[setting.key] == "" {
 			return fmt.Errorf("label %q of Node %q is missing or empty; set it, or --default-%s", setting.label, c.NodeName, setting.key)
 		}
+	}
+	if pod := labels[c.PodLabel]; pod != "" {
+		settings["rack"] = fmt.Sprint(pod, "/", settings["rack"])
 	}
 	var agentLabels labelList
 	for _, mapping := range c.CopyLabel {

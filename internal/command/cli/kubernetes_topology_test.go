@@ -17,6 +17,7 @@ func TestKubernetesTopologyReplacesOutputOnlyOnSuccess(t *testing.T) {
 	for name, testCase := range map[string]struct{ body, expectedOutput, expectedError string }{
 		"labels":       {body: `{"metadata":{"labels":{"s":"ams","r":"1.10"}}}`, expectedOutput: "rack = '1.10'\nsite = 'ams'\n"},
 		"copied label": {body: `{"metadata":{"labels":{"r":"r1","nvidia.com/gpu.product":"H100"}}}`, expectedOutput: "label = ['gpu=H100']\nrack = 'r1'\nsite = 'main'\n"},
+		"pod":          {body: `{"metadata":{"labels":{"p":"p2","r":"r1"}}}`, expectedOutput: "rack = 'p2/r1'\nsite = 'main'\n"},
 		"default site": {body: `{"metadata":{"labels":{"r":"r1"}}}`, expectedOutput: "rack = 'r1'\nsite = 'main'\n"},
 		"empty label":  {body: `{"metadata":{"labels":{"r":""}}}`, expectedOutput: "previous", expectedError: "--default-rack"},
 		"truncated":    {body: `{"metadata":{"labels":{"r":"r1"`, expectedOutput: "previous", expectedError: "decode the response"},
@@ -34,7 +35,7 @@ func TestKubernetesTopologyReplacesOutputOnlyOnSuccess(t *testing.T) {
 				require.NoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(content), 0o600))
 			}
 			command := kubernetesTopologyCommand{
-				NodeName: "node-1", OutputFile: filepath.Join(directory, "output"), SiteLabel: "s", RackLabel: "r", DefaultSite: "main", ServiceAccountDir: directory,
+				NodeName: "node-1", OutputFile: filepath.Join(directory, "output"), SiteLabel: "s", RackLabel: "r", PodLabel: "p", DefaultSite: "main", ServiceAccountDir: directory,
 				CopyLabel: []string{"gpu=nvidia.com/gpu.product"},
 			}
 

@@ -15,6 +15,8 @@ credentialsSecret: rackswarm-node
 topology:
   siteLabel: topology.kubernetes.io/region
   rackLabel: topology.kubernetes.io/zone
+  # Optional: the label of the racks that share a spine link. It is unrelated to Kubernetes Pods.
+  podLabel: ""
   defaultSite: ""
   defaultRack: ""
 
