@@ -150,7 +150,7 @@ func (d *download) updateFleet(snapshot *fleetstatus.Snapshot, peers []topology.
 	sources = limitSources(sources, d.Location, seed, stallCount)
 	d.usedSources.Store(&sources)
 	d.exchange.SetLimits(d.computeLimits(snapshot), record.Position{})
-	fleet := buildFleet(d.self, selectPeers(d.Location, peers, selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, math.MaxInt)), sources)
+	fleet := buildFleet(d.self, d.Location.Site, selectPeers(d.Location, peers, selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, math.MaxInt)), sources)
 	if d.fleet == nil || !slices.Equal(fleet.ListMembers(), d.fleet.ListMembers()) {
 		d.fleet = fleet
 		d.exchange.SetFleet(fleet)

@@ -34,11 +34,13 @@ func buildSelf(name string, location topology.Location) topology.Member {
 	return topology.Member{Name: name, Location: mapLocation(location)}
 }
 
-// buildFleet returns the fleet of a guest, as package swarm describes it.
-func buildFleet(self topology.Member, peers, sources []topology.Member) *topology.Fleet {
+// buildFleet returns the fleet of a guest, as package swarm describes it. site is its real one.
+func buildFleet(self topology.Member, site string, peers, sources []topology.Member) *topology.Fleet {
 	members := []topology.Member{self}
 	for index, member := range slices.Concat(peers, sources) {
-		members = append(members, topology.Member{Name: member.Name, Address: member.Address, Location: mapLocation(member.Location), IsOrigin: index >= len(peers)})
+		members = append(members, topology.Member{
+			Name: member.Name, Address: member.Address, Location: mapLocation(member.Location), IsOrigin: index >= len(peers), IsDistant: member.Site != site,
+		})
 	}
 	return topology.NewFleet(members, nil)
 }

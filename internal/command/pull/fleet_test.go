@@ -40,7 +40,7 @@ func TestSourcesAreBoundedAtEachDistanceAndGrowWithStalls(t *testing.T) {
 
 func TestRacksOfEqualNameInTwoSitesStayApart(t *testing.T) {
 	self := buildSelf("self", topology.Location{Site: "ams", Rack: "r1"})
-	fleet := buildFleet(self, []topology.Member{newMember("peer", "ams", "r1")}, []topology.Member{newMember("holder", "fra", "r1")})
+	fleet := buildFleet(self, "ams", []topology.Member{newMember("peer", "ams", "r1")}, []topology.Member{newMember("holder", "fra", "r1")})
 	require.Len(t, fleet.ListSites(), 1)
 	require.Len(t, fleet.ListRackMembers(self.Location), 2)
 	require.Len(t, fleet.ListOrigins(), 1)

@@ -49,7 +49,9 @@ type Member struct {
 	Name     string
 	Address  string // HOST:PORT that peers dial
 	IsOrigin bool
-	Labels   Labels
+	// IsDistant is set only in the fleet of a pull, for a holder in another site.
+	IsDistant bool
+	Labels    Labels
 	// Measured corrects Location for transfers only. Activation limits and plans use Location.
 	Measured Placement
 }

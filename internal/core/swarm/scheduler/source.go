@@ -143,6 +143,9 @@ func (p *pass) appendExcludedSets(excluded []*bitset.BitSet, source holder, r *r
 	if r.DeferredStripes != 0 && (!r.isSibling || !p.findRack(source.rack).hasSpareEgress()) {
 		excluded = append(excluded, p.getStripePieces(r.DeferredStripes))
 	}
+	if source.IsDistant && !p.acceptsAnySource() { // A piece crosses the site link once.
+		excluded = append(excluded, p.covered)
+	}
 	if r.BaseRank > source.BaseRank && !p.acceptsAnySource() {
 		excluded = append(excluded, p.getPiecesAboveRank(r, source.BaseRank))
 	}
