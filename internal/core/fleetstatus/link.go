@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"rackswarm/internal/core/locality"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -30,7 +31,7 @@ func NewIngressLinkID(fromSite, site, rack string) LinkID {
 	if rack == "" {
 		return LinkID{Kind: LinkSite, From: fromSite, To: site}
 	}
-	return LinkID{Kind: LinkRackIngress, From: site, To: topology.Location{Site: site, Rack: rack}.String()}
+	return LinkID{Kind: LinkRackIngress, From: site, To: topology.Location{Site: site, Rack: locality.GetRackName(topology.Location{Rack: rack})}.String()}
 }
 
 // String returns "FROM → TO".
@@ -67,7 +68,8 @@ func (s *Snapshot) sumVariantSizes(channel string, release *record.Release) map[
 		isNeeded := map[string]bool{}
 		for _, node := range listPointers(s.Nodes) {
 			if (node.IsOrigin || node.IsSubscribed(channel)) && node.NeedsContent(content) {
-				isNeeded[node.Site], isNeeded[node.String()] = true, true
+				uplink := locality.GetUplink(node.Member)
+				isNeeded[uplink.Site], isNeeded[uplink.String()] = true, true
 			}
 		}
 		for location := range isNeeded {
@@ -92,7 +94,7 @@ func (s *Snapshot) describeLinks(channel string, release *record.Release) []Link
 	variantSizes, hasReceiver := s.sumVariantSizes(channel, release), map[topology.Location]bool{}
 	for _, node := range listPointers(s.Nodes) {
 		if node.isDownloading() {
-			hasReceiver[node.Location] = true
+			hasReceiver[locality.GetUplink(node.Member)] = true
 		}
 		for _, link := range node.Report.YieldingLinks {
 			isYielding[link] = isYielding[link] || node.IsReachable

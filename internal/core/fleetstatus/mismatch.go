@@ -20,7 +20,7 @@ func (s *Snapshot) listMismatchWarnings() []string {
 	}
 	for _, node := range listPointers(s.Nodes) {
 		if location := node.GetEffectiveLocation(); isMeasured && !location.IsCore() {
-			racks.addName(topology.Location{Site: location.Site, Rack: locality.GetRackName(location)}.String(), node.String(), node.Name)
+			racks.addName(locality.GetUplink(node.Member).String(), node.String(), node.Name)
 			if pod := locality.GetMeasuredPod(location); pod != "" {
 				pods.addName(location.Site, pod, location.Site+"/"+locality.GetRackName(location))
 			}

@@ -164,6 +164,12 @@ func GetRackName(location topology.Location) string {
 	return location.Rack
 }
 
+// GetUplink returns the site and the rack whose links carry the traffic of member. A measured pod renames no rack.
+func GetUplink(member topology.Member) topology.Location {
+	location := member.GetEffectiveLocation()
+	return topology.Location{Site: location.Site, Rack: GetRackName(location)}
+}
+
 // listLocations omits a rack without a name, which only a collision of hashes causes.
 func listLocations(racks []*rack) map[string]topology.Location {
 	locations := map[string]topology.Location{}

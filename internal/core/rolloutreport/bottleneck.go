@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/locality"
 	"rackswarm/internal/core/timeuse"
 )
 
@@ -150,13 +151,13 @@ func findReachedCap(snapshot *fleetstatus.Snapshot, receivers []*fleetstatus.Nod
 
 // canSupply reports whether the pieces that server imports can be counted on link.
 func canSupply(link fleetstatus.LinkID, server *fleetstatus.Node) bool {
-	switch link.Kind {
+	switch uplink := locality.GetUplink(server.Source.Member); link.Kind {
 	case fleetstatus.LinkRackIngress:
-		return link.To == server.Source.String()
+		return link.To == uplink.String()
 	case fleetstatus.LinkSite:
-		return link.To == server.Site
+		return link.To == uplink.Site
 	default:
-		return link.From != server.Source.String()
+		return link.From != uplink.String()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"rackswarm/internal/core/locality"
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/topology"
 )
@@ -19,7 +20,7 @@ type Statistics struct {
 	DownloadedBytes int64
 	// UploadedBytes is the uncompressed size of every piece sent.
 	UploadedBytes int64
-	// Traffic holds the piece bytes on the wire, by location of the peer.
+	// Traffic holds the piece bytes on the wire, by measured location of the peer.
 	Traffic map[topology.Location]Traffic
 	// Received divides the received piece bytes by content and location of the peer.
 	Received map[ReceivedKey]ReceivedBytes
@@ -81,7 +82,7 @@ func (e *Exchange) countReceivedPiece(peer string, content swarm.ContentID, piec
 		e.statistics.Received = map[ReceivedKey]ReceivedBytes{}
 	}
 	member, _ := e.fleet.FindMember(peer)
-	key := ReceivedKey{Content: content, Source: member.Location}
+	key := ReceivedKey{Content: content, Source: locality.GetUplink(member)}
 	total := e.statistics.Received[key]
 	e.statistics.Received[key] = ReceivedBytes{total.WireBytes + piece.WireBytes, total.DecodedBytes + piece.DecodedBytes, time.Now()}
 }
@@ -90,8 +91,9 @@ func (e *Exchange) countReceivedPiece(peer string, content swarm.ContentID, piec
 // membership counts under the zero Location. The caller holds e.mutex.
 func (e *Exchange) addTraffic(peer string, delta Traffic) {
 	member, _ := e.fleet.FindMember(peer)
-	total := e.statistics.Traffic[member.Location]
+	uplink := locality.GetUplink(member)
+	total := e.statistics.Traffic[uplink]
 	total.ReceivedBytes += delta.ReceivedBytes
 	total.SentBytes += delta.SentBytes
-	e.statistics.Traffic[member.Location] = total
+	e.statistics.Traffic[uplink] = total
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/locality"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -81,7 +82,7 @@ func (l *linkCounters) addTraffic(receiver topology.Member, key fleetstatus.Traf
 	if count.WireBytes <= 0 || count.DecodedBytes < 0 {
 		return
 	}
-	links := listCrossedLinks(key.Source, receiver.Location)
+	links := listCrossedLinks(key.Source, locality.GetUplink(receiver))
 	for _, link := range links {
 		if l.totals.addBytes(link, count); isBacklog && l.totals[link] != nil {
 			l.totals[link].backlogBytes += count.WireBytes

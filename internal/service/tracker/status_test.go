@@ -100,6 +100,16 @@ func TestTrafficIsAttributedToLinksAndReleases(t *testing.T) {
 	require.EqualValues(t, 50, getSnapshot().DescribeChannel("tts").Target.Links[1].ReleaseBytes)
 }
 
+func TestTrafficIsAttributedToMeasuredRacks(t *testing.T) {
+	links, receiver := linkCounters{totals: linkTable{}}, fleetstatustest.NewServer("ams/zone/a").Member
+	receiver.Measured.Location = topology.Location{Site: "fra", Rack: "~pod/r2"}
+	for _, source := range []topology.Location{{Site: "fra", Rack: "r2"}, {Site: "fra"}} {
+		links.addTraffic(receiver, fleetstatus.TrafficKey{Source: source}, fleetstatus.TrafficCount{WireBytes: 100}, false)
+	}
+	require.Len(t, links.totals, 1)
+	require.EqualValues(t, 100, links.totals[fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: "fra", To: "fra/r2"}].WireBytes)
+}
+
 func TestOnlyAnswerToProbeConfirmsReport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
