@@ -1,7 +1,8 @@
 package locality
 
 import (
-	"math"
+	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -16,7 +17,7 @@ func (p *planner) dissolveUnprovenSets(sets [][]*node, labels labelSizes) (kept 
 		for _, nodes := range groupBy(set, getLabel) {
 			for _, key := range []any{nodes[0].Location, nodes[0].Site} {
 				other, isDivided := previous[key]
-				if isDivided && other != index && !labels.areWholeRacks(sets[other], set) && !p.proveBottleneck(sets[other], set, minNearRatio) {
+				if isDivided && other != index && !labels.areWholeRacks(sets[other], set) && !p.proveBottleneck(sets[other], set, minNearRatio, false) {
 					isUnproven[other], isUnproven[index] = true, true
 				}
 				previous[key] = index
@@ -34,24 +35,28 @@ func (p *planner) dissolveUnprovenSets(sets [][]*node, labels labelSizes) (kept 
 }
 
 // proveBottleneck reports whether the network between a and b, and no port or host, limits their paths to 1/minRatio of those inside them.
-// The same senders and receivers run trains across, then inside, then across again. So neither a port that is slow in
+// The same senders and receivers run trains across and inside in turn. So neither a port that is slow in
 // one direction nor a load that starts or ends can pass, and a fast train across joins the sets.
-func (p *planner) proveBottleneck(a, b []*node, minRatio float64) bool {
+func (p *planner) proveBottleneck(a, b []*node, minRatio float64, isRouted bool) bool {
 	if compareAddresses(a[0], b[0]) > 0 {
 		a, b = b, a
 	}
 	controls := []link{p.selectControl(a), p.selectControl(b)}
-	if slices.Contains(controls, link{}) {
+	if slices.Contains(controls, link{}) || (isSole(a) && isSole(b)) {
 		return false
 	}
 	across := listProbes(KindTrain, []link{{controls[0][0], controls[1][1]}, {controls[1][0], controls[0][1]}})
-	key := computeKey("bottleneck", controls)
+	key := computeKey(fmt.Sprint("bottleneck", isRouted), controls)
 	inside := listProbes(KindTrain, slices.DeleteFunc(controls, func(control link) bool { return control[0] == control[1] }))
-	const minAttemptCount = 2 // before a failure
+	steps := [][]Probe{across, inside, across}
+	if !isRouted { // Nothing else separates a and b.
+		steps = append(steps, inside, across)
+	}
+	const minAttemptCount = 3 // before a failure
 	isUndecided := func(attempts []Attempt) bool {
 		return len(attempts) < minAttemptCount && computeRateRatio(attempts) < minRateRatio
 	}
-	return computeRateRatio(p.requestTrial(Trial{[][]Probe{across, inside, across}, key}, isUndecided, repeatDelays)) >= minRatio
+	return computeRateRatio(p.requestTrial(Trial{steps, key}, isUndecided, repeatDelays)) >= minRatio
 }
 
 // selectControl returns the sender and the receiver of the fastest train inside set, or zero if none can be repeated.
@@ -74,20 +79,21 @@ func (p *planner) selectControl(set []*node) (control link) {
 	return control
 }
 
-// computeRateRatio returns the rate inside in the best attempt whose trains across were all saturated, over the highest rate across.
+// computeRateRatio returns the lowest rate inside, in the best attempt with a saturated train in each step across, over the highest rate across.
 func computeRateRatio(attempts []Attempt) float64 {
+	compareRates := func(a, b Result) int { return cmp.Compare(a.BytesPerSecond, b.BytesPerSecond) }
+	lacksSaturation := func(step []Result) bool {
+		return !slices.ContainsFunc(step, func(result Result) bool { return result.IsSaturated })
+	}
 	insideRate, acrossRate := 0.0, 1.0
 	for _, attempt := range attempts {
-		lowestRate := math.Inf(1)
-		for _, result := range attempt[1] {
-			lowestRate = min(lowestRate, result.BytesPerSecond)
+		var steps [2][][]Result // across, and inside
+		for index, step := range attempt {
+			steps[index%2] = append(steps[index%2], step)
 		}
-		for _, result := range slices.Concat(attempt[0], attempt[2]) {
-			if acrossRate = max(acrossRate, result.BytesPerSecond); !result.IsSaturated {
-				lowestRate = 0
-			}
+		if acrossRate = max(acrossRate, slices.MaxFunc(slices.Concat(steps[0]...), compareRates).BytesPerSecond); !slices.ContainsFunc(steps[0], lacksSaturation) {
+			insideRate = max(insideRate, slices.MinFunc(slices.Concat(steps[1]...), compareRates).BytesPerSecond)
 		}
-		insideRate = max(insideRate, lowestRate)
 	}
 	return insideRate / acrossRate
 }

@@ -4,8 +4,9 @@ import "slices"
 
 // A cluster is a set of nodes between which no bottleneck was found.
 type cluster struct {
-	nodes []*node
-	site  string // the label of most of them, unless correctSites has replaced it
+	nodes        []*node
+	site         string // the label of most of them, unless correctSites has replaced it
+	segmentIndex int
 	// isOutlier is set for a sole node that is slow to reach from the rest of its segment, which its own port may cause.
 	isOutlier bool
 	home      *cluster // of an outlier, if a load has excluded the other clusters of its label
@@ -28,7 +29,7 @@ func (p *planner) findClusters(segments [][]*node, labels labelSizes) (clusters 
 			sets = p.splitSegment(segment, isFlat, labels)
 		}
 		for _, set := range sets {
-			clusters = append(clusters, &cluster{nodes: set, site: findSite(set), isOutlier: isSole(set) && len(sets) > 1})
+			clusters = append(clusters, &cluster{nodes: set, site: findSite(set), segmentIndex: index, isOutlier: isSole(set) && len(sets) > 1})
 		}
 		p.locateOutliers(clusters[len(clusters)-len(sets):])
 	}
@@ -48,6 +49,6 @@ func (p *planner) confirmRacks(siblings []*cluster) {
 			continue
 		}
 		next := siblings[(index+1)%len(siblings)]
-		current.isRack = p.proveBottleneck(current.nodes, next.nodes, minRateRatio)
+		current.isRack = p.proveBottleneck(current.nodes, next.nodes, minRateRatio, current.segmentIndex != next.segmentIndex)
 	}
 }

@@ -265,3 +265,10 @@ func (n *mockNetwork) listPlacedNames() (names []string) {
 func (n *mockNetwork) formatSiteLinks() string {
 	return strings.NewReplacer("\t", ":", "\n", " ").Replace(string(n.siteLinks))
 }
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

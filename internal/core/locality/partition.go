@@ -29,8 +29,8 @@ const (
 type search struct {
 	judgePath func(*path) verdict
 	hasTrains bool
-	// countFarPaths returns how many far paths must separate two sets: 0 if they need no comparison.
-	countFarPaths func(a, b []*node) int
+	// needsComparison reports whether a far path must separate two sets.
+	needsComparison func(a, b []*node) bool
 }
 
 // requestChain probes each reachable node's path to the next in the given order.
@@ -45,19 +45,19 @@ func (p *planner) requestChain(nodes []*node, compare func(a, b *node) int, hasT
 // probes between the resulting sets that are not known to be far apart.
 func (p *planner) partitionNodes(initial [][]*node, rules search, widths []int) [][]*node {
 	sets := joinNearSets(initial, rules.judgePath)
-	indexes, farCounts := indexSets(sets), map[[2]int]int{}
+	indexes, isFar := indexSets(sets), map[[2]int]bool{}
 	visitPathsBetween(sets, func(from *node, known edge) {
 		if rules.judgePath(known.path) == verdictFar {
-			farCounts[[2]int{indexes[from], indexes[known.peer]}]++
+			isFar[[2]int{indexes[from], indexes[known.peer]}] = true
 		}
 	})
 	probeCount := len(p.plan.Probes)
 	for offset := 1; offset <= min(slices.Max(widths), len(sets)/2); offset++ {
 		for index := range sets {
 			other := (index + offset) % len(sets)
-			if isRepeated := 2*offset == len(sets) && other < index; !isRepeated {
-				missingCount := rules.countFarPaths(sets[index], sets[other]) - farCounts[[2]int{min(index, other), max(index, other)}]
-				p.requestBetween(sets[index], sets[other], missingCount, rules.hasTrains)
+			isRepeated := 2*offset == len(sets) && other < index
+			if !isRepeated && !isFar[[2]int{min(index, other), max(index, other)}] && rules.needsComparison(sets[index], sets[other]) {
+				p.requestBetween(sets[index], sets[other], rules.hasTrains)
 			}
 		}
 		if len(p.plan.Probes) > probeCount && slices.Contains(widths, offset) {
@@ -67,16 +67,13 @@ func (p *planner) partitionNodes(initial [][]*node, rules search, widths []int) 
 	return sets
 }
 
-// requestBetween requests up to probeCount new paths between a and b, from their least used members.
-func (p *planner) requestBetween(a, b []*node, probeCount int, hasTrains bool) {
-	if probeCount <= 0 {
-		return
-	}
+// requestBetween requests a new path between a and b, from their least used members.
+func (p *planner) requestBetween(a, b []*node, hasTrains bool) {
 	a, b = selectProbers(a, hasTrains), selectProbers(b, hasTrains)
 	for index := range len(a) * len(b) {
 		// Consecutive pairs share no member, if the sets are large enough.
-		if probeCount > 0 && p.requestProbe(a[index%len(a)], b[(index+index/len(a))%len(b)], hasTrains) {
-			probeCount--
+		if p.requestProbe(a[index%len(a)], b[(index+index/len(a))%len(b)], hasTrains) {
+			return
 		}
 	}
 }
@@ -110,13 +107,6 @@ func joinNearSets(initial [][]*node, judgePath func(*path) verdict) (joined [][]
 	}
 	slices.SortFunc(joined, func(a, b []*node) int { return compareAddresses(a[0], b[0]) })
 	return joined
-}
-
-func countIf(condition bool) int {
-	if condition {
-		return 1
-	}
-	return 0
 }
 
 func indexSets(sets [][]*node) map[*node]int {

@@ -12,8 +12,6 @@ const (
 	minRateRatio = 3
 	// minNearRatio is how many times as fast as the far paths a near one is.
 	minNearRatio = 2
-	// splitPathCount is how many far paths end the search for a near one between two parts of a label.
-	splitPathCount = 3
 )
 
 // splitSegment divides segment by rate. isFlat is set if its site has no other.
@@ -38,14 +36,14 @@ func (p *planner) splitSegment(segment []*node, isFlat bool, labels labelSizes) 
 	}
 	if !p.isAwaiting {
 		// A node that is near no other of its site may be in a rack of another, and one moves only if it is far from its own.
-		p.partitionNodes(sets, search{judgePath: scale.judgePath, hasTrains: true, countFarPaths: func(a, b []*node) int {
+		p.partitionNodes(sets, search{judgePath: scale.judgePath, hasTrains: true, needsComparison: func(a, b []*node) bool {
 			switch {
 			case findSite(a) == findSite(b):
-				return 0
+				return false
 			case isSole(a) || isSole(b):
-				return countIf(isSole(a) != isSole(b))
+				return isSole(a) != isSole(b)
 			default:
-				return splitPathCount * countIf(sharesSite(a, b))
+				return sharesSite(a, b)
 			}
 		}}, searchWidths)
 	}
@@ -92,11 +90,8 @@ func isSole(set []*node) bool { return len(set) == 1 }
 // It returns how many of them have several nodes.
 func (p *planner) searchSite(sets [][]*node, scale rateScale, labels labelSizes) int {
 	probeCount, shared := len(p.plan.Probes), slices.DeleteFunc(slices.Clone(sets), isSole)
-	rules := search{judgePath: scale.judgePath, hasTrains: true, countFarPaths: func(a, b []*node) int {
-		if !isSole(a) && !isSole(b) && sharesLabel(a, b) {
-			return splitPathCount
-		}
-		return countIf(!labels.areWholeRacks(a, b))
+	rules := search{judgePath: scale.judgePath, hasTrains: true, needsComparison: func(a, b []*node) bool {
+		return !labels.areWholeRacks(a, b)
 	}}
 	// Slow ports cut a chain into many sets, which join before any is compared with the sole nodes.
 	p.partitionNodes(shared, rules, searchWidths[:1])
@@ -122,7 +117,7 @@ func (p *planner) requestFromSoleNodes(sets [][]*node, shared []*node, scale rat
 	}
 	for index, set := range sets {
 		if first := index % len(shared); isSole(set) && !slices.ContainsFunc(set[0].edges, isFarFromShared) {
-			p.requestBetween(set, shared[first:min(first+maxPairCount, len(shared))], 1, true)
+			p.requestBetween(set, shared[first:min(first+maxPairCount, len(shared))], true)
 		}
 	}
 }

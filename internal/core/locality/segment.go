@@ -54,12 +54,12 @@ func (p *planner) findSegments(nodes []*node) [][]*node {
 	singletons := listSingletons(nodes)
 	rules := newHopSearch(max(maxRackHopCount, findMinHopCount(singletons)))
 	labels := countLabels(nodes)
-	rules.countFarPaths = func(a, b []*node) int { return countIf(!labels.areWholeRacks(a, b)) }
+	rules.needsComparison = func(a, b []*node) bool { return !labels.areWholeRacks(a, b) }
 	return p.partitionNodes(singletons, rules, searchWidths)
 }
 
 func newHopSearch(maxHopCount int) search {
-	return search{countFarPaths: func(_, _ []*node) int { return 1 }, judgePath: func(known *path) verdict {
+	return search{needsComparison: func(_, _ []*node) bool { return true }, judgePath: func(known *path) verdict {
 		if known.HopCount <= maxHopCount {
 			return verdictNear
 		}

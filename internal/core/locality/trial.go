@@ -66,7 +66,9 @@ func (p *planner) requestTrial(trial Trial, isUndecided func([]Attempt) bool, de
 	history := p.ensureHistory(key)
 	repetitionCount := -1
 	for count := range history.attempts {
-		repetitionCount += countIf(!isUndecided(history.attempts[:count+1]))
+		if !isUndecided(history.attempts[:count+1]) {
+			repetitionCount++
+		}
 	}
 	isAwaited := len(history.attempts) == 0 || isUndecided(history.attempts)
 	isDue := isAwaited || (repetitionCount < len(delays) && p.isDue(history.measuredAt.Add(delays[repetitionCount])))

@@ -100,9 +100,12 @@ func (s *surveyor) runRounds(ctx context.Context) time.Time {
 	if s.survey == nil || time.Now().After(s.expiresAt) {
 		s.survey, s.expiresAt = locality.NewSurvey(), time.Now().Add(resultLifetime)
 	}
-	// Members that join meanwhile wait for the next call, so that continuous joins do not postpone every result.
-	fleet, dueAt := s.config.GetFleet(), s.expiresAt
+	fleet, dueAt, refreshCount := s.config.GetFleet(), s.expiresAt, 0
 	for ctx.Err() == nil {
+		// Later members wait for the next call, so that continuous joins do not postpone every result.
+		if newest := s.config.GetFleet(); len(newest.ListMembers()) > len(fleet.ListMembers()) && refreshCount < maxSettleCount {
+			fleet, refreshCount = newest, refreshCount+1
+		}
 		plan := s.planRound(fleet)
 		if plan.Locations != nil {
 			dueAt = selectEarlier(s.expiresAt, s.sendPlacements(ctx, plan))
