@@ -19,7 +19,8 @@ const (
 // requireRateAtCap checks the mean rate of capped over the next capPeriod.
 func (f testFleet) requireRateAtCap(capped *link) {
 	f.t.Helper()
-	require.InEpsilon(f.t, 1, f.measureCapMultiple(capped), 0.1)
+	actual := f.measureCapMultiple(capped)
+	require.InEpsilon(f.t, 1, actual, 0.1, "%.2f times the cap", actual)
 }
 
 // measureCapMultiple returns the rate of capped during the next capPeriod, as a multiple of its cap.

@@ -82,7 +82,6 @@ var ruleCases = map[string]ruleCase{
 	"a sole holder is not its site's copy": {"MinUnreplicatedPieceCount=1000000", "network/sole-holder", []string{twoSites}, getLastBounds, 1.55},
 	"racks share the new pieces":           {"ImportShare=0", "network/slow-uplinks", []string{`release.size = "25MB"`}, getFirstBounds, 1.3},
 	"an empty queue adds importers":        {"MaxFlowCount=3", "network/host-pair-policer", append([]string{wideRacks, `release.size = "300MB"`}, oneRack...), getFirstBounds, 1.2},
-	"a rack that is behind catches up":     {"CatchUpGain=1", "network/star-leaf", unevenHub, getSingleCopyBounds, 1.2},
 	"a blocked rack is bypassed":           {"OverdueTime=1h", "faults/holder-throttled", []string{twoSites, `timeout = "2h"`}, getLastFloors, 2},
 	"offers are requested early":           {"OfferLeadTime=0s", "topology/chain", nil, getFirstBounds, 1.19},
 	"congested racks add importers":        {"MaxFlowCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
@@ -91,7 +90,6 @@ var ruleCases = map[string]ruleCase{
 	"late transfers are replaced":          {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
 	"standbys take over":                   {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},
 	"large content yields":                 {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease, twoSites}, getFirstBounds, 0.07},
-	"plain receivers yield":                {"SharedQuotaShare=1", "delta/missing-base", nil, getSecondBounds, 0.385},
 	"last pieces are announced at once":    {"EndgamePieceCount=0", "reuse/fix", []string{twoSites, wideRacks}, getLastBounds, 0.05},
 }
 
@@ -125,6 +123,8 @@ func TestScenariosMeetLimits(t *testing.T) {
 		"a star imports each piece once":               {"network/star-leaf", nil, 0, getSiteCopies, 1.05},
 		"a star keeps its hub busy":                    {"network/star-leaf", []string{largeRelease}, 0, getSingleCopyBounds, 1.1},
 		"a slow hub is not bypassed":                   {"network/star-leaf", slowHub, 0, getSiteCopies, 1.05},
+		"an uneven hub is kept busy":                   {"network/star-leaf", unevenHub, 0, getSingleCopyBounds, 1.2},
+		"racks with the base finish first":             {"delta/missing-base", nil, 0, getSecondBounds, 0.385},
 		"a slow hub is kept busy":                      {"network/star-leaf", slowHub, 0, getSingleCopyBounds, 1.15},
 		"a hub with the origin is not bypassed":        {"topology/star", []string{"topology.racks_per_site = 1", `topology.origin = "s1-r1"`}, 0, getSiteCopies, 1.05},
 		"an uneven chain imports each piece once":      {"topology/uneven-chain", nil, 0, getSiteCopies, 1.05},
@@ -151,7 +151,7 @@ func TestScenariosMeetLimits(t *testing.T) {
 				t.Logf("%s: %.3f", test.scenario, actual)
 				return []result{{test.scenario, actual, test.limit}}
 			}
-			if strings.HasPrefix(test.scenario, "faults/") {
+			if strings.HasPrefix(test.scenario, "faults/") || strings.Contains(name, "uneven") {
 				requireMedians(t, measure)
 			} else { // These vary little between seeds.
 				assertResults(t, measure(*firstSeed))

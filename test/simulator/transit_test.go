@@ -55,17 +55,17 @@ func measureSlowTransit(t *testing.T, seed uint64, slowSites string, settings ..
 
 func TestSlowTransitSiteIsBypassedOnFastLongLinks(t *testing.T) {
 	t.Parallel()
-	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
+	requireMedians(t, func(seed uint64) []result {
 		actual := measureSlowTransit(t, seed, "s2")
-		return []result{{"path bounds", actual.PathBounds.Value, 1.4}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
+		return []result{{"path bounds", actual.PathBounds.Value, 1.25}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
 	})
 }
 
 func TestSlowHubIsBypassed(t *testing.T) {
 	t.Parallel()
-	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
+	requireMedians(t, func(seed uint64) []result {
 		actual := measureSlowTransit(t, seed, "s2", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
-		return []result{{"path bounds", actual.PathBounds.Value, 1.4}, {"copies on a site link", actual.SiteLinkCopies.Value, 1.4}}
+		return []result{{"path bounds", actual.PathBounds.Value, 1.25}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
 	})
 }
 
@@ -73,7 +73,7 @@ func TestTwoSlowTransitSitesInARowAreBypassed(t *testing.T) {
 	t.Parallel()
 	expectMissedMedian(t, maxPathBounds, func(seed uint64) []result {
 		actual := measureSlowTransit(t, seed, "s[23]")
-		return []result{{"path bounds", actual.PathBounds.Value, 2.3}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
+		return []result{{"path bounds", actual.PathBounds.Value, 1.5}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
 	})
 }
 
@@ -110,7 +110,7 @@ func TestSiteReturnsToItsNearestSiteAfterAnOutage(t *testing.T) {
 func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
 	t.Parallel()
 	const linkGigabytes = 8.6
-	expectMissedMedian(t, linkGigabytes-7, func(seed uint64) []result {
+	requireMedians(t, func(seed uint64) []result {
 		f := startFastChain(t, seed, "topology.sites = 5", "topology.racks_per_site = 1", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4", "s2:s5"]`,
 			`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s2:s4" = 0.04, "s2:s5" = 0.04, "s*:s*" = 0.36 }`)
 		f.publishVersion("v1")
@@ -118,7 +118,7 @@ func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
 		f.serversByName[f.findScheduler("s2")].kill()
 		f.resetClock()
 		f.advance(8 * time.Second)
-		return []result{{"unused GB of the link to the fast site", linkGigabytes - float64(f.countBytes(f.links["s2:s3"].in))/1e9, linkGigabytes - 4}}
+		return []result{{"unused GB of the link to the fast site", linkGigabytes - float64(f.countBytes(f.links["s2:s3"].in))/1e9, linkGigabytes - 6}}
 	})
 }
 

@@ -8,21 +8,12 @@ import (
 )
 
 const (
-	// A direct import lasts while it is minDirectGain times as fast as the regular supply.
-	minDirectGain = 1.5
 	// A trial ends early once its rate is too low, and grows by less than minTrialGrowth between two checks.
 	minTrialGrowth = 1.25
-	// maxNeighborLatency is the age at which a fetch from a neighbor counts as slow.
-	maxNeighborLatency = time.Second
 	// A trial allows transit only if the node has received below stalledRateShare of the uplink's capacity for minTransitDelay.
 	// A distant source may be faster at the cost of the sites in between, which a trial cannot show.
 	stalledRateShare = 0.02
 	minTransitDelay  = 10 * time.Second
-	// slowRateShare is the share of the uplink's capacity below which the regular supply counts as slow.
-	slowRateShare = 0.25
-	// The time until the next trial is multiplied by trialBackoffFactor after each that failed, up to maxTrialBackoff.
-	trialBackoffFactor = 3
-	maxTrialBackoff    = 2 * time.Minute
 	// Trials start after a random delay of up to this much for each member of the rack or of the
 	// fleet. So a stall of every server does not fill an uplink or an origin with handshakes.
 	trialSpacingInRack  = 200 * time.Millisecond
@@ -37,8 +28,6 @@ const (
 type directImport struct {
 	isActive bool
 	sources  []*remoteSource
-	// provenNames are the members of other racks whose last piece arrived within maxNeighborLatency. The latest is last.
-	provenNames []string
 	// activatedAt is the start of the latest direct import, and previousActivatedAt that of the latest that has ended.
 	activatedAt, previousActivatedAt time.Time
 
@@ -76,7 +65,7 @@ type trial struct {
 
 func (d *directImport) resetIfInactive() {
 	if !d.isActive {
-		*d = directImport{sources: d.sources, provenNames: d.provenNames, competingRate: d.competingRate}
+		*d = directImport{sources: d.sources, competingRate: d.competingRate}
 	}
 }
 
@@ -120,9 +109,6 @@ func (n *Node) countReceivedBytes(peer string, byteCount int) {
 
 func (n *Node) recordCompletedLease(f *fetch) {
 	d := &n.direct
-	if d.backoff > 0 { // A trial has run, so random sources may be degraded.
-		d.recordSourceLatency(f.Peer, n.now.Sub(f.startedAt))
-	}
 	if d.hasLeasedBytes, d.leaseLatency = true, n.now.Sub(f.startedAt); n.uplinkCapacity > 0 {
 		// A capacity that only a manifest has shown is far too low, so the latency of this lease bounds the time per piece.
 		pieceTime := min(tuning.ScaleDuration(time.Second, float64(f.content.getPieceBytes())/float64(n.uplinkCapacity)), d.leaseLatency)
@@ -154,11 +140,10 @@ func (n *Node) checkDirectImport() {
 	case d.trial.isRunning:
 		n.checkTrialGrowth()
 	}
-	hasRecovered := d.regularBytes > minDirectGain*d.baselineRate*n.Tuning.ProgressTimeout.Seconds()
+	hasRecovered := d.regularBytes > n.Tuning.MinTrialGain*d.baselineRate*n.Tuning.ProgressTimeout.Seconds()
 	if !d.trialAt.IsZero() && !n.now.Before(d.trialAt) && !hasRecovered {
-		d.isActive, d.trialAt, d.baselineRate = true, time.Time{}, max(d.baselineRate, d.competingRate)
-		d.activatedAt = n.now
-		d.backoff = min(max(trialBackoffFactor*d.backoff, n.Tuning.ProgressTimeout), maxTrialBackoff)
+		d.isActive, d.trialAt, d.activatedAt, d.backoff = true, time.Time{}, n.now, n.Tuning.ComputeTrialBackoff(d.backoff)
+		d.baselineRate = max(d.baselineRate, d.competingRate)
 		d.trial = trial{isRunning: true, firstByteAt: n.now, sampledAt: n.now, allowsTransit: n.isStalled()}
 		d.startPeriod(n.now)
 	}
@@ -173,8 +158,8 @@ func (n *Node) checkTrialGrowth() {
 	}
 	rate, meanRate := (d.directBytes-t.sampledBytes)/n.now.Sub(t.sampledAt).Seconds(), d.directBytes/n.now.Sub(t.firstByteAt).Seconds()
 	regularRate := d.regularBytes / n.now.Sub(d.periodStartedAt).Seconds()
-	hasRecovered := d.regularBytes > d.directBytes && regularRate > max(d.baselineRate/slowRateShare, slowRateShare*float64(n.uplinkCapacity))
-	if hasRecovered || (rate < minTrialGrowth*t.peakRate && meanRate < minDirectGain*max(d.baselineRate, regularRate)) {
+	hasRecovered := d.regularBytes > d.directBytes && regularRate > max(n.Tuning.LateFactor*d.baselineRate, n.computeSlowRate())
+	if hasRecovered || (rate < minTrialGrowth*t.peakRate && meanRate < n.Tuning.MinTrialGain*max(d.baselineRate, regularRate)) {
 		n.deactivateDirectImport()
 	} else if t.sampledAt, t.sampledBytes, t.peakRate = n.now, d.directBytes, max(t.peakRate, rate); d.directBytes == 0 {
 		t.firstByteAt = n.now
@@ -186,7 +171,7 @@ func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 	case regularRate > 0 && n.mustYieldUplink(regularRate):
 		n.deactivateDirectImport()
 		d.trialAt = time.Time{}
-	case d.isActive && directRate > minDirectGain*max(regularRate, d.baselineRate) && n.completesDirectPieces(directRate, d.backoff):
+	case d.isActive && directRate > n.Tuning.MinTrialGain*max(regularRate, d.baselineRate) && n.completesDirectPieces(directRate, d.backoff):
 		if d.trial.isRunning = false; n.completesDirectPieces(directRate, d.backoff/2) {
 			d.backoff /= 2
 		}
@@ -207,7 +192,7 @@ func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 // mustYieldUplink reports whether this node's direct imports would only slow the rack peer that supplies it at regularRate.
 // A healthy server among slow peers is suspected too, but reaches all of them, and gets next to nothing.
 func (n *Node) mustYieldUplink(regularRate float64) bool {
-	isSupplied := regularRate > slowRateShare/2*float64(n.uplinkCapacity) || slices.ContainsFunc(n.neighbors, n.isUnreachableNeighbor)
+	isSupplied := regularRate > n.computeSlowRate()/2 || slices.ContainsFunc(n.neighbors, n.isUnreachableNeighbor)
 	return isSupplied && n.shouldYieldUplink && n.isSchedulerResponsive(n.now)
 }
 
@@ -215,23 +200,26 @@ func (n *Node) mustYieldUplink(regularRate float64) bool {
 // behind one link would otherwise each count their share as a gain, starve the leases, and complete no piece that they could exchange.
 func (n *Node) completesDirectPieces(directRate float64, backoff time.Duration) bool {
 	maxPieceTime := max(backoff, 2*n.Tuning.ProgressTimeout)
-	return maxPieceTime >= maxTrialBackoff ||
+	return maxPieceTime >= n.Tuning.MaxTrialBackoff ||
 		slices.ContainsFunc(n.downloads, func(c *content) bool { return directRate*maxPieceTime.Seconds() >= float64(c.getPieceBytes()) })
 }
+
+// computeSlowRate returns the rate at which a download is late, compared with one at the uplink's capacity.
+func (n *Node) computeSlowRate() float64 { return float64(n.uplinkCapacity) / n.Tuning.LateFactor }
 
 // isSupplySlow reports whether regularRate justifies a trial: the uplink has been far faster, or the fetches from neighbors
 // are slow. A lease already shows what other racks deliver to this node, so an importer needs stronger evidence,
 // unless some of its leases fail or are late.
 func (n *Node) isSupplySlow(regularRate, missingBytes float64) bool {
-	d, maxLatency, rateShare := &n.direct, maxNeighborLatency, slowRateShare
+	d, maxLatency, slowRate := &n.direct, n.Tuning.OverdueTime, n.computeSlowRate()
 	if d.hasLeasedBytes {
-		maxLatency, rateShare = max(maxLatency, tuning.ScaleDuration(d.leaseLatency, n.Tuning.LateFactor)), stalledRateShare
+		maxLatency, slowRate = max(maxLatency, tuning.ScaleDuration(d.leaseLatency, n.Tuning.LateFactor)), stalledRateShare*float64(n.uplinkCapacity)
 	}
 	switch {
 	case d.wasBlocked || missingBytes < regularRate*n.Tuning.ProgressTimeout.Seconds() || n.isLimitedByOwnPort():
 		return false
-	case regularRate <= rateShare*float64(n.uplinkCapacity) && n.now.After(d.nextLeaseDueAt),
-		regularRate <= slowRateShare*float64(n.uplinkCapacity) && n.hasFailingLease():
+	case regularRate <= slowRate && n.now.After(d.nextLeaseDueAt),
+		regularRate <= n.computeSlowRate() && n.hasFailingLease():
 		return true
 	}
 	return slices.ContainsFunc(n.fetches, func(f *fetch) bool {
@@ -242,7 +230,7 @@ func (n *Node) isSupplySlow(regularRate, missingBytes float64) bool {
 
 // hasFailingLease reports whether a lease was interrupted in this period, or takes far longer than the latest.
 func (n *Node) hasFailingLease() bool {
-	maxLatency := max(maxNeighborLatency, tuning.ScaleDuration(n.direct.leaseLatency, n.Tuning.LateFactor))
+	maxLatency := max(n.Tuning.OverdueTime, tuning.ScaleDuration(n.direct.leaseLatency, n.Tuning.LateFactor))
 	return n.direct.hasFailedLease || slices.ContainsFunc(n.fetches, func(f *fetch) bool { return f.needsResult && n.now.Sub(f.waitingSince) > maxLatency })
 }
 

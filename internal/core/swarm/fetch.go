@@ -195,6 +195,9 @@ func (n *Node) checkFetches() {
 	silenceCount := n.silenceCount
 	n.cancelFetches(func(f *fetch) bool {
 		isSilent := f.needsResult && n.now.Sub(f.progressAt) > silenceTimeout
+		if source, _ := n.fleet.FindMember(f.Peer); isSilent && f.progressAt.Equal(f.startedAt) && source.Site != n.Self.Site && !n.fleet.AreLinked(source.Site, n.Self.Site) {
+			isSilent = n.now.Sub(f.startedAt) > silenceTimeout+n.computeTimeout() // A handshake takes several round trips of each link.
+		}
 		if isSilent {
 			n.silenceCount = silenceCount + 1
 			n.reportResult(f, &swarmpb.Result{Status: swarmpb.Status_STATUS_INTERRUPTED})

@@ -18,10 +18,6 @@ import (
 const (
 	// maxRemoteDepth bounds the requests in flight to one remote source.
 	maxRemoteDepth = 16
-	// A source may be silent or without a missing piece for a timeout that grows with the backoff, for very long paths.
-	minSourceTimeout, maxSourceTimeout = time.Second, 4 * time.Second
-	// regularSupplyDelay is how long a source that is downloading must have had a piece.
-	regularSupplyDelay = time.Second
 	// directBudgetBytes is the queue budget of all direct fetches of a node. It is below that of a rack's leases, which so prevail.
 	directBudgetBytes = 32 << 10
 )
@@ -64,14 +60,14 @@ func (n *Node) findEligiblePieces(source *remoteSource, c *content, holding *pie
 
 // sampleRemotePieces keeps a source while it has missing pieces that will become eligible.
 func (n *Node) sampleRemotePieces(source *remoteSource) {
-	if !source.inventory.HasSnapshot() || n.now.Sub(source.sampledAt) < regularSupplyDelay {
+	if !source.inventory.HasSnapshot() || n.now.Sub(source.sampledAt) < n.Tuning.OverdueTime {
 		return
 	}
 	sample := map[*content]*bitset.BitSet{}
 	for _, c := range n.downloads {
 		if holding := source.findHolding(c); holding != nil && c.needsAnyOf(holding.Pieces) {
 			if c.offeredAt = n.now; holding.IsIncomplete() {
-				sample[c], source.usedAt = holding.Pieces.Clone(), n.now.Add(regularSupplyDelay)
+				sample[c], source.usedAt = holding.Pieces.Clone(), n.now.Add(n.Tuning.OverdueTime)
 			}
 		}
 	}
@@ -96,10 +92,11 @@ func (n *Node) classifySource(member topology.Member) sourceClass {
 	}
 }
 
-// updateRemoteSources replaces the sources that fail, are far slower than another, or have no missing piece, with proven or random members.
+// updateRemoteSources replaces the sources that fail, are far slower than another, or have no missing piece, with random members.
 func (n *Node) updateRemoteSources() {
 	d := &n.direct
-	timeout := min(max(d.backoff/8, minSourceTimeout), maxSourceTimeout)
+	// A source may be silent or without a missing piece for a timeout that grows with the backoff, for very long paths.
+	timeout := min(max(d.backoff/8, n.Tuning.OverdueTime), n.Tuning.MaxBackoff)
 	for _, f := range n.fetches {
 		if f.remote != nil {
 			isLate := slices.ContainsFunc(d.sources, func(other *remoteSource) bool {
@@ -117,9 +114,6 @@ func (n *Node) updateRemoteSources() {
 	previous := slices.Clone(d.sources)
 	d.sources = slices.DeleteFunc(d.sources, func(source *remoteSource) bool {
 		n.sampleRemotePieces(source)
-		if source.hasFailed {
-			d.forgetSource(source.name)
-		}
 		isDropped := !d.isActive || source.hasFailed || n.now.Sub(source.usedAt) > timeout
 		if isDropped {
 			n.dropRemoteSource(source)
@@ -135,8 +129,8 @@ func (n *Node) updateRemoteSources() {
 
 // isSlowSource reports whether source needs long for a single piece.
 func (n *Node) isSlowSource(source *remoteSource) bool {
-	return source.depth == 1 && (source.latency > maxNeighborLatency ||
-		slices.ContainsFunc(n.fetches, func(f *fetch) bool { return f.remote == source && n.now.Sub(f.waitingSince) > maxNeighborLatency }))
+	return source.depth == 1 && (source.latency > n.Tuning.OverdueTime ||
+		slices.ContainsFunc(n.fetches, func(f *fetch) bool { return f.remote == source && n.now.Sub(f.waitingSince) > n.Tuning.OverdueTime }))
 }
 
 // addRemoteSources fills the vacancies of class with members that are not in excluded. Slow sources
@@ -158,17 +152,23 @@ func (n *Node) addRemoteSources(class sourceClass, excluded []*remoteSource) {
 			n.findRemoteSource(member.Name) == nil && !slices.ContainsFunc(excluded, func(source *remoteSource) bool { return source.name == member.Name })
 	}
 	for range vacancyCount {
-		member, isFound := n.findProvenSource(isEligible)
-		if !isFound {
-			member, isFound = n.chooseMember(isEligible, n.listClassMembers(class)...)
-		}
-		if isFound {
+		if member, isFound := n.chooseMember(isEligible, n.listClassMembers(class)...); isFound {
 			n.direct.sources = append(n.direct.sources, &remoteSource{
 				neighbor: neighbor{name: member.Name}, class: class, isInSite: member.Site == n.Self.Site, depth: 1, usedAt: n.now,
 			})
 			n.sendSubscribe(member.Name, false)
 		}
 	}
+}
+
+// computeSourceCount returns how many sources of class the node subscribes to.
+// Most servers may be degraded, so a repeated trial searches more widely until a source is fast.
+func (n *Node) computeSourceCount(class sourceClass) int {
+	isRepeated := n.direct.backoff > n.Tuning.ProgressTimeout
+	if isRepeated && class != classOrigin && !slices.ContainsFunc(n.direct.sources, func(source *remoteSource) bool { return source.depth > 1 }) {
+		return int(n.Tuning.TrialBackoffFactor) * sourceCountsByClass[class]
+	}
+	return sourceCountsByClass[class]
 }
 
 func (n *Node) canImportFromSite(site string) bool {
@@ -208,7 +208,6 @@ func (n *Node) finishDirectFetch(f *fetch, outcome Outcome) {
 	source.fetchCount--
 	switch outcome {
 	case OutcomeStored:
-		n.direct.recordSourceLatency(source.name, latency)
 		if source.latency = latency; latency < n.Tuning.MaxQueueTime {
 			source.depth = min(source.depth+1, maxRemoteDepth)
 		} else {
@@ -295,6 +294,19 @@ func (n *Node) chooseDirectPiece(source *remoteSource, downloads ...*content) (_
 		}
 	}
 	return nil, 0
+}
+
+// listExcludedSets returns the pieces that the node does not request from source: those that it does not need and,
+// if source is in another site, those of each fast source in its own site.
+func (n *Node) listExcludedSets(source *remoteSource, c *content) []*bitset.BitSet {
+	excluded := []*bitset.BitSet{c.unneeded}
+	for _, other := range n.direct.sources {
+		isPreferred := other.isInSite && !source.isInSite && !other.hasFailed && other.depth > 1
+		if holding := other.findHolding(c); holding != nil && isPreferred {
+			excluded = append(excluded, holding.Pieces)
+		}
+	}
+	return excluded
 }
 
 func (n *Node) excludeNearerPieces(c *content, class sourceClass) {

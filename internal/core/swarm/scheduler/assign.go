@@ -35,16 +35,14 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 
 // assignTransfers fills the windows of the racks and the offer limits of the remote sites, in this order:
 //
-//  1. Each complete rack that is idle sends one piece.
-//  2. Each rack imports its share of the pieces that are new to the site, since it must pass each of them on.
-//  3. Racks and remote sites get what the racks have, in the order of compareNeeds.
-//  4. Racks that still have room import further new pieces.
-//  5. Sites that yield a seed to its racks get what those have left of its quota.
-//  6. A rack whose window a slow path has filled tries another rack or site.
+//  1. Each rack imports its share of the pieces that are new to the site, since it must pass each of them on.
+//  2. Racks and remote sites get what the racks have, in the order of compareNeeds.
+//  3. Racks that still have room import further new pieces.
+//  4. Sites that yield a seed to its racks get what those have left of its quota.
+//  5. A rack whose window a slow path has filled tries another rack or site.
 func (p *pass) assignTransfers() {
 	racks := p.listRacksWithRoom()
 	destinations := p.listDestinations(racks)
-	serveByPriority(racks, p.compareBacklogs, p.leaseFromIdleRack)
 	serveByPriority(racks, p.compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
 	serveByPriority(destinations, compareNeeds, func(d destination) bool { return d.startTransfer() })
 	serveByPriority(racks, p.compareBacklogs, p.leaseNewPiece)
@@ -82,10 +80,28 @@ func (p *pass) listDestinations(racks []*rackContent) (destinations []destinatio
 	return destinations
 }
 
+// updateSeedYield decides whether another site yields the seed. A site behind a slower link is always furthest behind, so it would get
+// second copies from the seed while the racks wait for first ones. It yields until it has nearly all that the racks have.
+func (p *pass) updateSeedYield(remote *groupContent) {
+	needsSeed := p.covered.Count() < p.advertised.KnownCount &&
+		slices.ContainsFunc(p.content.racks, func(state *rackContent) bool { return state.IsDownloading && !state.isLate })
+	remote.yieldsSeed = p.advertised.HasSeed && !remote.isSibling && (remote.yieldsSeed || needsSeed) &&
+		p.covered.DifferenceCardinality(remote.Pieces) > max(2*uint(len(remote.transfers)+remote.OfferLimit), minSamplePieceCount)
+}
+
+func (p *pass) listYieldingSites() (destinations []destination) {
+	for _, state := range p.sites {
+		if state.yieldsSeed && state.waitingCount < state.OfferLimit {
+			destinations = append(destinations, destination{&state.receiver, func() bool { return p.makeOffer(state, true) }})
+		}
+	}
+	return destinations
+}
+
 // compareNeeds puts first a receiver without any transfer, which would otherwise count as stalled,
-// then the one with the closest delta base, and then the one that is furthest behind since its start.
+// then the one with the closest delta base, and then the one that is furthest behind.
 func compareNeeds(a, b destination) int {
-	return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount+a.lateStartCount, b.coveredCount+b.lateStartCount))
+	return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount, b.coveredCount))
 }
 
 func (state *rackContent) computeBacklogShare() float64 {
@@ -96,7 +112,7 @@ func (p *pass) compareBacklogs(a, b *rackContent) int {
 	return cmp.Compare(a.computeBacklogShare()+p.computeCopyCost(a), b.computeBacklogShare()+p.computeCopyCost(b))
 }
 
-// isBelowImportShare is false for a rack that is behind and slow, since the others would wait for its new pieces.
+// isBelowImportShare is false for a late rack, since the others would wait for its new pieces.
 func (p *pass) isBelowImportShare(state *rackContent) bool {
 	rackCount := 0.0
 	for _, other := range p.content.racks {
@@ -111,8 +127,7 @@ func (p *pass) isBelowImportShare(state *rackContent) bool {
 			siteCount++
 		}
 	}
-	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && p.canRelay(state) &&
-		(!p.isBehind(state) || p.keepsPace(state))
+	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && p.canRelay(state) && !state.isLate && !p.covered.All()
 }
 
 // A destination is a receiver, and the function that starts one transfer to it if possible.
@@ -151,13 +166,7 @@ func (p *pass) leaseNewPiece(state *rackContent) bool {
 	return isLeased
 }
 
-// leaseFromIdleRack leases to a rack one piece from a complete rack that sends nothing. A window
-// shrinks to the rate of its source, so a slow origin would otherwise fill it for good.
-func (p *pass) leaseFromIdleRack(state *rackContent) bool {
-	return p.leaseFromEligibleRack(state, func(other *rackContent) bool { return !other.hasUnreplicatedPieces && other.isIdleSeed() })
-}
-
-// leaseBeyondWindow is leaseFromIdleRack for a rack whose window a slow path has filled.
+// leaseBeyondWindow leases one piece from a complete rack that sends nothing, to a rack whose window a slow path has filled.
 func (p *pass) leaseBeyondWindow(state *rackContent) bool {
 	t := p.chooseSource(&state.receiver, func(other *rackContent) bool {
 		return other.isIdleSeed() && p.canTryIdlePath(state, supplier{rack: other.rack}, false)
@@ -171,16 +180,12 @@ func (state *rackContent) isIdleSeed() bool {
 
 // leaseFromRack leases to a rack one piece from another rack of the site, whose hasUnreplicatedPieces is as given.
 func (p *pass) leaseFromRack(state *rackContent, hasUnreplicatedPieces bool) bool {
-	return p.leaseFromEligibleRack(state, func(other *rackContent) bool { return other.hasUnreplicatedPieces == hasUnreplicatedPieces })
-}
-
-func (p *pass) leaseFromEligibleRack(state *rackContent, isEligible func(*rackContent) bool) bool {
 	if !p.hasIngressRoom(state) {
 		return false
 	}
 	t := p.chooseSource(&state.receiver, func(other *rackContent) bool {
-		return isEligible(other) && p.hasPathRoom(state, supplier{rack: other.rack}) && (!other.isBlocked || p.canUseBlockedRack(state, other)) &&
-			!p.hasHealthierSupplier(state, other)
+		return other.hasUnreplicatedPieces == hasUnreplicatedPieces && p.hasPathRoom(state, supplier{rack: other.rack}) &&
+			(!other.isBlocked || p.canUseBlockedRack(state, other)) && !p.hasHealthierSupplier(state, other)
 	})
 	if t == nil || !p.leasePiece(state, t) {
 		return false

@@ -21,30 +21,26 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 		c.sampledAt = s.now
 		c.samples[1].ClearAll()
 	}
-	for _, state := range c.racks {
-		state.isSlow = state.IsDownloading && s.hasSlowIngress(c, state)
-		state.isLate = state.isSlow || (state.IsDownloading && s.isLateRack(c, state))
-	}
 	hasOtherCopy := slices.ContainsFunc(c.sites, func(remote *groupContent) bool { return remote.HasSeed || remote.Pieces.IsSuperSet(c.samples[0]) })
 	for _, state := range c.racks {
 		if isSampleDue && !state.hasUnreplicatedPieces && c.advertised.IsDownloading {
 			c.samples[1].InPlaceUnion(state.Pieces)
 		}
 		wasBlocked := state.isBlocked
-		state.isBlocked = (wasBlocked || (isSampleDue && !state.isUnusedSource())) && hasOtherCopy && !state.hasUnreplicatedPieces &&
-			slices.ContainsFunc(c.racks, func(waiter *rackContent) bool { return s.blocksRack(c, state, waiter) })
-		if state.isBlocked && !wasBlocked { // its transfers fill the windows of the waiters
-			s.cancelSlowImports(0, func(t *transfer) bool {
-				return t.content == c && t.source != nil && t.source.rack == state.rack
+		state.isBlocked = (wasBlocked || isSampleDue || !state.IsDownloading) && hasOtherCopy && !state.hasUnreplicatedPieces &&
+			slices.ContainsFunc(c.racks, func(waiter *rackContent) bool {
+				return (wasBlocked || s.isLateSource(state, waiter)) && s.blocksRack(c, state, waiter)
 			})
+		if state.isBlocked && !wasBlocked { // its transfers fill the windows of the waiters
+			s.cancelLeasesFrom(c, state.rack)
 		}
 	}
 }
 
-// isUnusedSource reports whether the rack could send, but has not been asked to.
-func (state *rackContent) isUnusedSource() bool {
-	return state.rack.egress.transferCount == 0 && len(state.sources) > 0 &&
-		!slices.ContainsFunc(state.sources, func(h holder) bool { return !h.isReliableSource() })
+// isLateSource reports whether the transfers from source to waiter are slow, or its members are unreliable.
+func (s *Scheduler) isLateSource(source, waiter *rackContent) bool {
+	return waiter.getPath(supplier{rack: source.rack}).isSlowerThan(s.now, s.Tuning.OverdueTime) || len(source.sources) == 0 ||
+		slices.ContainsFunc(source.sources, func(h holder) bool { return !h.isReliableSource() })
 }
 
 // blocksRack reports whether waiter has long lacked pieces of supplier, and their holders send next to
@@ -55,12 +51,13 @@ func (s *Scheduler) blocksRack(c *content, supplier, waiter *rackContent) bool {
 		expectedRate = max(expectedRate, cmp.Or(supplier.rack.ingress.capacity, math.Inf(1)))
 	}
 	// The waiter will import in place of supplier, which needs the best base, and gains nothing if its own ingress is the limit.
-	if !waiter.IsDownloading || waiter.isSlow || !c.hasBestBase(&waiter.receiver) || supplier.rack.egress.getRate(s.now) > blockedRateShare*expectedRate {
+	if !waiter.IsDownloading || (waiter.isLate && supplier.IsDownloading) || !c.hasBestBase(&waiter.receiver) || supplier.rack.egress.getRate(s.now) > blockedRateShare*expectedRate {
 		return false
 	}
 	overdue := c.scratch
-	c.samples[0].Copy(overdue)
-	overdue.InPlaceIntersection(supplier.Pieces)
+	if supplier.Pieces.Copy(overdue); supplier.IsDownloading {
+		overdue.InPlaceIntersection(c.samples[0])
+	}
 	if overdue.InPlaceDifference(waiter.GetUnneeded()); overdue.None() {
 		return false
 	}
@@ -89,17 +86,13 @@ func (s *Scheduler) canImport(c *content, state *rackContent) bool {
 }
 
 // canUseBlockedRack reports whether state's rack may import from blocked, which could otherwise never show a rate again.
+// The transfer must leave room for other sources, and end before theirs.
 func (p *pass) canUseBlockedRack(state, blocked *rackContent) bool {
-	used := state.getPath(supplier{rack: blocked.rack})
-	// Blocking a rack cancels its transfers, which counts as one failure.
-	if used.countRecentFailures(p.now) > 1 && state.estimateRemainingTime() < p.Tuning.MaxQueueTime {
+	used, egress, remainingTime := state.getPath(supplier{rack: blocked.rack}), &blocked.rack.egress, state.estimateRemainingTime()
+	// Retries would keep the last pieces from being requested elsewhere. Blocking a rack cancels its transfers, which counts as one failure.
+	if used.failureCount > 1 && p.now.Sub(used.failedAt) < pathEvidenceLifetime && remainingTime < p.Tuning.MaxQueueTime {
 		return false
 	}
-	return state.canWaitFor(blocked) || (state.isIdle && (p.isStalled || !used.isSlowerThan(p.now, p.Tuning.MaxQueueTime)))
-}
-
-// canWaitFor reports whether a further slow transfer from blocked leaves room for other sources, and ends before theirs.
-func (state *rackContent) canWaitFor(blocked *rackContent) bool {
-	return float64(blocked.rack.egress.transferCount) < state.rack.ingress.computeSize()/4 &&
-		state.estimateRemainingTime() > 2*blocked.rack.egress.latency
+	canWait := p.Tuning.LateFactor*float64(egress.transferCount) < state.rack.ingress.computeSize() && remainingTime > 2*egress.latency
+	return canWait || (state.isIdle && (p.isStalled || !used.isSlowerThan(p.now, p.Tuning.MaxQueueTime)))
 }

@@ -9,7 +9,7 @@ import (
 	"rackswarm/internal/core/swarm/tuning"
 )
 
-// minSamplePieceCount is the least number of pieces that a member must gain between two samples to set a deadline.
+// minSamplePieceCount is the least number of pieces that shows a rate or a lead.
 const minSamplePieceCount = 16
 
 // A memberSample is how many pieces of one content a member held at one time.
@@ -81,30 +81,91 @@ func (s *Scheduler) expireLateMember(m *member) {
 func (s *Scheduler) computeDeadline(t *transfer, latency time.Duration) time.Duration {
 	deadline := tuning.ScaleDuration(max(latency, s.Tuning.MinQueueTime), s.Tuning.LateFactor)
 	if t.site != nil {
-		deadline += slowStartRoundCount * min(t.site.baseLatency, s.Tuning.MinQueueTime)
+		deadline += slowStartRoundCount * min(cmp.Or(t.site.baseLatency, s.Tuning.InitialLatency), s.Tuning.MinQueueTime)
 	}
 	return deadline
 }
 
-// computeOvertakenDeadline returns the age at which the lease t is late by the latency of a later lease that has
-// overtaken it, to another importer of its rack. The mean latency of its rack includes those of slow servers.
-func (s *Scheduler) computeOvertakenDeadline(t *transfer) time.Duration {
+// computeAlternativeDeadline returns the age at which the lease t is late by the latency of an alternative: another supplier of its piece,
+// or a later lease that has overtaken it, to another importer of its rack or from its supplier to another rack.
+func (s *Scheduler) computeAlternativeDeadline(t *transfer) time.Duration {
 	deadline := time.Duration(math.MaxInt64)
+	compareWith := func(own, other *port, latency time.Duration) {
+		if other.failureCount == 0 && other.succeededAt.After(t.startedAt) && !own.succeededAt.After(t.startedAt) {
+			deadline = min(deadline, s.computeDeadline(t, latency))
+		}
+	}
 	for _, h := range t.content.findRack(t.importer.rack).importers {
-		if h.imports.failureCount == 0 && h.imports.succeededAt.After(t.startedAt) && !t.importer.imports.succeededAt.After(t.startedAt) {
-			deadline = min(deadline, s.computeDeadline(t, h.importDelay))
+		compareWith(&t.importer.imports, &h.imports, h.importDelay)
+	}
+	for _, state := range t.content.racks {
+		if other := state.paths[t.getSupplier()]; other != nil {
+			compareWith(&t.path.port, &other.port, other.latency)
+		}
+	}
+	for from, other := range t.receiver.paths {
+		if other != t.path && other.failureCount == 0 && other.latency > 0 && t.content.canSupply(from, t.piece) {
+			deadline = min(deadline, s.computeDeadline(t, other.latency))
 		}
 	}
 	return deadline
 }
 
-// isLateRack reports whether state's rack will complete LateFactor times as late as a rack with twice its rate.
-// Rates alone would also select a rack whose window is still growing, and times alone one that has started late.
-func (s *Scheduler) isLateRack(c *content, state *rackContent) bool {
-	return slices.ContainsFunc(c.racks, func(other *rackContent) bool {
-		return !other.hasUnreplicatedPieces && len(other.sources) > 0 && other.rack.ingress.peakRate > 2*state.rack.ingress.peakRate &&
-			state.estimateRemainingTime() > tuning.ScaleDuration(max(other.estimateRemainingTime(), s.Tuning.MinQueueTime), s.Tuning.LateFactor)
-	})
+// computeCancelDelay returns how long the late lease t may still run. The other racks wait for a piece that is new to the site too.
+func (s *Scheduler) computeCancelDelay(t *transfer) time.Duration {
+	delay := s.computeDuplicateDelay(t.content.findRack(t.importer.rack))
+	for _, state := range t.content.racks {
+		if t.wasNewToSite && state.IsDownloading && state.NeedsPiece(t.piece) && !state.pending.Test(t.piece) {
+			delay = min(delay, s.computeDuplicateDelay(state))
+		}
+	}
+	return delay
+}
+
+// isLate reports whether the transfers in w will take LateFactor times as long as it was sized for.
+func (w *window) isLate(now time.Time) bool {
+	return w.targetLatency > 0 && w.byteCount-w.tuning.WindowReserve*w.lastBytes > w.tuning.LateFactor*w.getRate(now)*w.targetLatency.Seconds()
+}
+
+// checkLateRacks marks the racks of c that will complete their next piece, or their download, LateFactor times as late as another.
+func (s *Scheduler) checkLateRacks(c *content) {
+	isLate := func(own, other time.Duration) bool {
+		return own > tuning.ScaleDuration(max(other, s.Tuning.MinQueueTime), s.Tuning.LateFactor)
+	}
+	lowestLatency := time.Hour
+	for _, state := range c.racks {
+		state.pieceLatency = s.estimatePieceLatency(state)
+		lowestLatency = min(lowestLatency, cmp.Or(state.pieceLatency, time.Hour))
+	}
+	for _, state := range c.racks {
+		// Rates alone would also select a rack whose window is still growing, and times alone one that has started late.
+		state.isLate = state.IsDownloading && (isLate(state.pieceLatency, lowestLatency) || slices.ContainsFunc(c.racks, func(other *rackContent) bool {
+			isFaster := !other.hasUnreplicatedPieces && len(other.sources) > 0 && other.rack.ingress.peakRate > 2*state.rack.ingress.peakRate
+			return isFaster && isLate(state.estimateRemainingTime(), other.estimateRemainingTime())
+		}))
+	}
+}
+
+// estimatePieceLatency returns the latency of the fastest path that state's rack is using, or zero without any.
+func (s *Scheduler) estimatePieceLatency(state *rackContent) (lowest time.Duration) {
+	for _, p := range state.paths {
+		latency := p.latency
+		switch {
+		case p.transferCount == 0 && s.now.Sub(p.usedAt) > s.Tuning.OverdueTime:
+			continue
+		case p.failureCount > 0:
+			latency = max(latency, s.now.Sub(cmp.Or(p.succeededAt, p.firstUsedAt)))
+		case p.transferCount > 0:
+			latency = max(latency, s.now.Sub(p.waitingSince))
+		}
+		lowest = min(cmp.Or(lowest, latency), cmp.Or(latency, lowest))
+	}
+	return lowest
+}
+
+func (c *content) isRackLate(r *rack) bool {
+	state := c.findRack(r)
+	return state != nil && state.isLate
 }
 
 // delaysLastPieces reports whether a faster rack would finish before state's rack could import a piece and pass it on.

@@ -36,14 +36,11 @@ type receiver struct {
 	pending      *bitset.BitSet     // leased or offered
 	transfers    map[uint]*transfer // of the pending pieces
 	sourceCounts flowCounts
-	paths        map[supplier]*path // into a rack
-	expectedSize float64            // moving average of the wire bytes of a piece
-	latency      time.Duration      // moving average
+	paths        map[supplier]*path
+	expectedSize float64       // moving average of the wire bytes of a piece
+	latency      time.Duration // moving average
 
 	isSibling bool // it is another group of this site
-	// lateStartCount is how far the racks were ahead when it began to download.
-	lateStartCount uint
-	hasStarted     bool
 	// hasOtherSources is set once a remote site has had pieces that this site lacked.
 	hasOtherSources bool
 	// yieldsSeed is set while a remote site gets offers from the seed's rack only after the racks of this site.
@@ -121,7 +118,7 @@ func (s *Scheduler) addContent(reporter *member, entry *swarmpb.Holdings) *conte
 		return nil
 	}
 	c = &content{id: id, pieceCount: count, pieceBytes: max(float64(entry.GetSizeBytes())/float64(count), 1), scratch: bitset.New(count)}
-	c.demand, c.statesByGroup = newDemand(s.now, count), map[*remoteGroup]*groupContent{}
+	c.demand, c.statesByGroup = s.newDemand(count), map[*remoteGroup]*groupContent{}
 	c.stripeSets = map[uint8]*bitset.BitSet{}
 	s.contents, s.contentsByID[id] = append(s.contents, c), c
 	for _, site := range s.remoteGroups {
@@ -185,7 +182,6 @@ func (s *Scheduler) refreshContent(c *content) {
 		}
 	}
 	c.updatePriority()
-	s.recordLateStarts(c)
 	s.updateDemand(c)
 }
 
@@ -200,40 +196,11 @@ func (s *Scheduler) checkContents() {
 				state.isStale = state.isStale || state.hasUnresolvedSuspect
 				s.checkLateMembers(c, state)
 			}
+			s.checkLateRacks(c)
 			s.checkBlockedRacks(c)
 			s.checkStripes(c)
 		}
 		s.checkDemand(c)
 		s.checkEntryRole(c)
-	}
-}
-
-// recordLateStarts sets the lateStartCount of the racks and groups that have just begun to download c.
-// They would otherwise go first until they have caught up, at the expense of all others.
-func (s *Scheduler) recordLateStarts(c *content) {
-	leadCount := uint(0)
-	for _, state := range c.racks {
-		if state.IsDownloading {
-			leadCount = max(leadCount, uint(state.importCount))
-		}
-		if state.IsDownloading && s.now.Sub(s.startedAt) < s.Tuning.StallTimeout { // A new scheduler has counted no imports.
-			leadCount = max(leadCount, state.Pieces.Count())
-		}
-	}
-	recordStart := func(r *receiver) {
-		if r.IsDownloading && !r.hasStarted {
-			r.hasStarted, r.lateStartCount = true, leadCount-min(leadCount, r.Pieces.Count())
-		}
-	}
-	for _, state := range c.racks {
-		if state.isLate && len(state.importers) > 0 && state.importers[0].imports.succeededAt.IsZero() { // a new member replaces the slow ones
-			state.hasStarted = false
-		}
-		recordStart(&state.receiver)
-	}
-	for _, state := range c.sites {
-		if state.isSibling {
-			recordStart(&state.receiver)
-		}
 	}
 }

@@ -10,9 +10,6 @@ import (
 	"rackswarm/internal/core/swarm/pieceset"
 )
 
-// minLeadPieceCount is by how many pieces a distant site must be ahead to be worth a bypass.
-const minLeadPieceCount = 32
-
 // demand is what a site tells the others about one content.
 type demand struct {
 	// advertised has the pieces that the site does not need. Its OfferLimit is unused.
@@ -45,11 +42,11 @@ type demand struct {
 	lateStripes, missingStripes uint8
 }
 
-func newDemand(now time.Time, pieceCount uint) demand {
+func (s *Scheduler) newDemand(pieceCount uint) demand {
 	newSet := func() *bitset.BitSet { return bitset.New(pieceCount) }
 	return demand{
-		advertised: pieceset.Holding{Pieces: newSet()}, covered: newSet(), unique: newSet(), stallDetector: stallDetector{importExpectedAt: now},
-		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{pieceCount: pieceCount}, enteredAt: now,
+		advertised: pieceset.Holding{Pieces: newSet()}, covered: newSet(), unique: newSet(), stallDetector: stallDetector{importExpectedAt: s.now},
+		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{tuning: s.Tuning}, enteredAt: s.now,
 	}
 }
 
@@ -85,11 +82,12 @@ func (s *Scheduler) updateDemand(c *content) {
 	}
 	unneeded.Copy(advertised.Pieces)
 	// Offers that only a slow rack needs would wait for it, and exhaust the site's offer limit.
+	isSlow := func(state *rackContent) bool { return state.isLate && state.pieceLatency > s.Tuning.OverdueTime }
 	hasFastRack := slices.ContainsFunc(c.racks, func(state *rackContent) bool {
-		return state.IsDownloading && !state.isSlow && c.hasBestBase(&state.receiver)
+		return state.IsDownloading && !isSlow(state) && c.hasBestBase(&state.receiver)
 	})
 	for _, state := range c.racks {
-		if state.IsDownloading && (!state.isSlow || !hasFastRack) {
+		if state.IsDownloading && (!isSlow(state) || !hasFastRack) {
 			c.requestMissingPieces(state)
 		}
 	}
@@ -161,19 +159,10 @@ func (d *demand) isSourceSite(remote *groupContent) bool {
 	return remote.isNearest || (remote.isPermitted && d.acceptsAnySource())
 }
 
-// classifyImport returns whether the lease t needed acceptsAnySource.
-func (c *content) classifyImport(t *transfer) importKind {
-	remote, isNewToSite := c.findGroup(t.site), t.isNewToSite()
-	switch {
-	case remote != nil && !remote.isNearest:
-		return importDistant
-	case t.hasCloserHolder, isNewToSite && t.receiver.BaseRank < c.downloadingRank:
-		return importPlain
-	case isNewToSite:
-		return importRegular
-	default:
-		return importRelayed
-	}
+// needsBypass reports whether the lease t needed acceptsAnySource.
+func (c *content) needsBypass(t *transfer) bool {
+	remote := c.findGroup(t.site)
+	return (remote != nil && !remote.isNearest) || t.hasCloserHolder || (t.isNewToSite() && t.receiver.BaseRank < c.downloadingRank)
 }
 
 // checkDemand widens the search for sources if the regular ones are silent or slow.
@@ -186,13 +175,13 @@ func (s *Scheduler) checkDemand(c *content) {
 	s.checkRelays(c)
 	hasDistantSource := slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
 		// A seed that supplies its own site no faster is the limit itself.
-		isAhead := remote.Pieces.DifferenceCardinality(c.advertised.Pieces) >= min(missingCount, minLeadPieceCount)
+		isAhead := remote.Pieces.DifferenceCardinality(c.advertised.Pieces) >= min(missingCount, minSamplePieceCount)
 		return remote.isPermitted && !remote.isNearest && (isAhead || (!remote.IsDownloading && !remote.isSuspended()))
 	})
 	if c.downloadingRank == 0 && !hasDistantSource {
 		missingCount = 0
 	}
-	c.bypass.checkRate(s.now, s.Tuning.StallTimeout, missingCount)
+	c.bypass.checkRate(s.now, missingCount)
 	for _, state := range c.racks {
 		if state.IsDownloading && c.bypass.activatedAt.Equal(s.now) {
 			state.rack.ingress.addTrialSlots()

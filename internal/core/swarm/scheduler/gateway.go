@@ -69,8 +69,9 @@ func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewaySha
 
 // computeDistantCost is computeGatewayCost for a transfer between sites. It fills one flow with its largest share of windowSize before
 // it uses the next: on a long path, a flow that runs out of transfers loses its window, and needs many round trips to regain it.
+// A small window uses two flows, so that a slow server can be compared with another.
 func (s *Scheduler) computeDistantCost(p *port, flows flowCounts, sourceName string, windowSize float64) gatewayCost {
-	cost := computeGatewayCost(p, flows, sourceName, MaxWindow, max(windowSize/s.Tuning.MinFlowCount, s.Tuning.InitialWindow))
+	cost := computeGatewayCost(p, flows, sourceName, MaxWindow, max(windowSize/s.Tuning.MinFlowCount, min(s.Tuning.InitialWindow, windowSize/2)))
 	if !cost.isIdleFlow {
 		cost.transferCount = -flows[sourceName]
 	}

@@ -1,6 +1,8 @@
 package scheduler
 
-import "slices"
+import (
+	"slices"
+)
 
 // CountFollowers returns the number of members that report to this scheduler.
 func (s *Scheduler) CountFollowers() int {
@@ -60,33 +62,27 @@ func (s *Scheduler) appointStandbys() {
 	s.standbys = standbys
 }
 
-// checkOwnUplink hands over to a standby whose rack imports far faster than this node's. The
-// imports fill the queue of a slow uplink, and the reports of every other rack wait behind them.
-func (s *Scheduler) checkOwnUplink() {
-	const minRateRatio = 3
+// checkOwnLinks hands over to a standby if this node or its rack is late. The imports fill the queue
+// of a slow link, and the reports of every other rack wait behind them.
+func (s *Scheduler) checkOwnLinks() {
 	self := s.members[s.Self.Name]
 	if self == nil || s.now.Before(s.uplinkCheckAt) {
 		return
 	}
 	s.uplinkCheckAt = s.now.Add(s.Tuning.StallTimeout)
-	if !self.lateUntil.IsZero() && !self.hasWorkingNeighbor && len(s.standbys) > 0 { // the same holds for a slow port
-		s.getDirective(s.standbys[0]).ShouldTakeOver = true
-	}
-	countNewBytes := func(r *rack) float64 { return r.ingress.totalBytes - r.checkedBytes }
-	index := slices.IndexFunc(s.standbys, func(m *member) bool {
-		return m.rack.ingress.latency > s.Tuning.MaxQueueTime && countNewBytes(m.rack) > minRateRatio*(countNewBytes(self.rack)+m.rack.ingress.lastBytes)
-	})
 	// A new scheduler imports some pieces again, so an uplink that is merely slower than the others keeps this one.
-	minQueueSeconds := minBudgetBytes * s.Tuning.StallTimeout.Seconds() / max(countNewBytes(self.rack), 1)
-	delaysReports := max(self.rack.ingress.queueDelay.Seconds(), minQueueSeconds) > s.Tuning.BatchInterval.Seconds()
-	if index >= 0 && delaysReports && s.sumTransferBytes(func(t *transfer) bool {
-		return t.importer != nil && t.importer.rack == self.rack && s.now.Sub(t.startedAt) > s.Tuning.OverdueTime
-	}) > 0 {
-		s.getDirective(s.standbys[index]).ShouldTakeOver = true
+	delaysReports := minBudgetBytes > self.rack.ingress.getRate(s.now)*s.Tuning.BatchInterval.Seconds() || self.rack.ingress.queueDelay > s.Tuning.BatchInterval
+	hasSlowUplink, hasSlowPort := delaysReports && s.isRackLate(self.rack), !self.lateUntil.IsZero() && !self.hasWorkingNeighbor
+	for _, m := range s.standbys {
+		if hasSlowPort || (hasSlowUplink && !s.isRackLate(m.rack) && m.rack.ingress.getRate(s.now) > s.Tuning.LateFactor*self.rack.ingress.getRate(s.now)) {
+			s.getDirective(m).ShouldTakeOver = true
+			return
+		}
 	}
-	for _, r := range s.racks {
-		r.checkedBytes = r.ingress.totalBytes
-	}
+}
+
+func (s *Scheduler) isRackLate(r *rack) bool {
+	return slices.ContainsFunc(s.contents, func(c *content) bool { return c.isActive && c.isRackLate(r) })
 }
 
 func compareTrueFirst(a, b bool) int {

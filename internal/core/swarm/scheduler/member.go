@@ -143,7 +143,6 @@ func (m *member) listCredibleReports(now time.Time) []*member {
 // updateSuspects suspects the unresponsive members of r, and those that enough others report.
 // A slow member finds its neighbors slow too, so a suspect's own reports count only if some neighbor works for it.
 func (s *Scheduler) updateSuspects(r *rack) {
-	r.suspectsUpdatedAt = s.now
 	reportCounts := map[*member]int{}
 	for _, m := range r.members {
 		for _, failing := range m.listCredibleReports(s.now) {
@@ -151,7 +150,7 @@ func (s *Scheduler) updateSuspects(r *rack) {
 		}
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(r.members), func(a, b *member) int { return reportCounts[b] - reportCounts[a] }) {
-		if m.isResponsive && m.lateUntil.IsZero() && (reportCounts[m] == 0 || (reportCounts[m] < failureQuorum && !s.acceptsSoleReport(m))) {
+		if m.isResponsive && m.lateUntil.IsZero() && reportCounts[m] < failureQuorum {
 			m.suspectedAt = time.Time{}
 			continue
 		}
@@ -178,31 +177,8 @@ func (m *member) shouldYieldUplink() bool {
 		slices.ContainsFunc(m.rack.members, func(other *member) bool { return other.isHealthy() && other.imports.transferCount > 0 })
 }
 
-// acceptsSoleReport reports whether one report suffices to suspect m, because only one rack peer shares a
-// content with it. The fault may be the reporter's own, so m first completes its downloads,
-// unless its imports are clearly slower than those of the peer.
-func (s *Scheduler) acceptsSoleReport(m *member) bool {
-	hasSolePeer := false
-	for _, c := range s.contents {
-		own := m.findHolding(c)
-		if own == nil {
-			continue
-		}
-		peers := slices.DeleteFunc(slices.Clone(m.rack.members), func(other *member) bool { return other == m || !other.isResponsive || other.findHolding(c) == nil })
-		if own.IsIncomplete() && (len(peers) != 1 || m.importDelay <= peers[0].importDelay*3/2) {
-			return false
-		}
-		hasSolePeer = hasSolePeer || (len(peers) == 1 && peers[0].findHolding(c).IsIncomplete())
-	}
-	return hasSolePeer
-}
-
 func (s *Scheduler) checkMembers() {
 	for _, r := range s.racks {
-		hasReports := slices.ContainsFunc(r.members, func(m *member) bool { return len(m.failingPeers) > 0 })
-		if hasReports && s.now.Sub(r.suspectsUpdatedAt) > s.Tuning.StallTimeout { // acceptsSoleReport may have changed
-			s.updateSuspects(r)
-		}
 		for _, m := range slices.Clone(r.members) {
 			s.expireLateMember(m)
 			m.imports.checkTrial(s.now, s.Tuning)
@@ -244,8 +220,12 @@ func (s *Scheduler) demoteMember(m *member) {
 
 // recordFailure backs off p, a port of m, and demotes m if p fails repeatedly.
 func (s *Scheduler) recordFailure(m *member, p *port, startedAt time.Time) {
-	if p.recordFailure(s.now, startedAt, s.Tuning) && p.failureCount > 1 {
+	switch {
+	case !p.recordFailure(s.now, startedAt, s.Tuning):
+	case p.failureCount > 1:
 		s.demoteMember(m)
+	default: // another member joins the importers
+		s.invalidateRack(m.rack)
 	}
 }
 

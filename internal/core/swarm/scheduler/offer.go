@@ -69,7 +69,7 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 	}
 	best, bestIndex := p.chooseOffer(state, func(remote *groupContent) bool { return p.canTryIdleSite(state, remote) })
 	if best == nil && p.hasIngressRoom(state) {
-		acceptsDistant := p.isStalled || (p.bypass.isActive && p.countDistantImports() < p.bypass.computeTransferLimit())
+		acceptsDistant := p.isStalled || (p.bypass.isActive && p.countDistantImports() < max(int(p.Tuning.InitialWindow), p.bypass.usedCount))
 		best, bestIndex = p.chooseOffer(state, func(remote *groupContent) bool { return remote.isNearest || acceptsDistant })
 	}
 	if best == nil {
@@ -175,6 +175,9 @@ func (s *Scheduler) requestOffers(c *content) {
 			state.requestedCount = min(int(math.Round(leadBytes/max(site.link.lastBytes, 1)))+min(freeCount, site.countFreeSlots(s.now)), MaxWindow)
 			if !s.isSibling(site) { // its groups share the link
 				state.requestedCount = (state.requestedCount*bits.OnesCount8(^c.getDeferredStripes(state)) + stripeCount - 1) / stripeCount
+			}
+			if slices.Contains(site.bypassedContents, c.id) { // compareBypassingSites needs offers of each
+				state.requestedCount = max(state.requestedCount, int(s.Tuning.InitialWindow))
 			}
 			if state.requestedCount == 0 && slices.ContainsFunc(c.racks, func(r *rackContent) bool { return s.canTryIdleSite(r, state) }) {
 				state.requestedCount = 1

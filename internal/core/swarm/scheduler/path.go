@@ -8,13 +8,13 @@ import (
 	"rackswarm/internal/core/swarm/tuning"
 )
 
-// A supplier is where a rack's import comes from: another rack of its site, or another site.
+// A supplier is where a transfer comes from: a rack of this site, or another site.
 type supplier struct {
 	rack *rack
 	site *remoteGroup
 }
 
-// A path is the health of the transfers of one content from one supplier into one rack. A link
+// A path is the health of the transfers of one content from one supplier to one receiver. A link
 // between them can fail although both ends work with all other peers.
 type path struct {
 	port
@@ -65,7 +65,6 @@ func (r *receiver) getPath(from supplier) *path {
 	return r.paths[from]
 }
 
-// getSupplier returns the supplier of the lease t.
 func (t *transfer) getSupplier() supplier {
 	if t.source != nil {
 		return supplier{rack: t.source.rack}
@@ -82,38 +81,13 @@ func (t *transfer) isNewToSite() bool {
 	return state != nil && state.hasUnreplicatedPieces
 }
 
-// hasSlowIngress reports whether state's rack imports from other sites far more slowly than another rack does.
-func (s *Scheduler) hasSlowIngress(c *content, state *rackContent) bool {
-	isSlow := false
-	for _, remote := range c.sites {
-		if remote.site.baseLatency == 0 { // no import from it has completed
-			continue
-		}
-		from := supplier{site: remote.site}
-		own := state.paths[from]
-		if own == nil {
-			continue
-		}
-		isOutpaced := slices.ContainsFunc(c.racks, func(other *rackContent) bool {
-			reference := other.getPath(from)
-			maxLatency := tuning.ScaleDuration(max(reference.latency, s.Tuning.MinQueueTime), s.Tuning.LateFactor)
-			return reference.latency > 0 && !reference.isSlowerThan(s.now, maxLatency) && own.isSlowerThan(s.now, maxLatency)
-		})
-		if !isOutpaced && own.failureCount == 0 && s.now.Sub(own.succeededAt) < s.Tuning.OverdueTime {
-			return false
-		}
-		isSlow = isSlow || isOutpaced
-	}
-	return isSlow
-}
-
 // hasPathRoom reports whether state's rack may start a further import from a supplier.
-// During a bypass, a slow path leaves the rack's window to the others.
+// A slow path leaves the rack's window to a bypass, and the quota of its source to the racks that are not late.
 func (p *pass) hasPathRoom(state *rackContent, from supplier) bool {
 	used := state.getPath(from)
 	relay := p.findGroup(from.site)
-	isBypassing := p.bypass.isActive || (relay != nil && relay.relayMonitor.isBypassed)
-	isLimited := isBypassing && used.isSlowerThan(p.now, p.Tuning.OverdueTime)
+	isBypassed := (p.bypass.isActive && (relay == nil || relay.isNearest)) || (relay != nil && relay.relayMonitor.isBypassed)
+	isLimited := (isBypassed || state.isLate) && used.isSlowerThan(p.now, p.Tuning.OverdueTime)
 	return used.hasRoom(p.now) && (!isLimited || float64(used.transferCount) < p.Tuning.WindowReserve)
 }
 
@@ -140,25 +114,34 @@ func (s *Scheduler) canTryIdlePath(state *rackContent, from supplier, needsPerio
 	return float64(slowCount) > state.rack.ingress.computeSize()/2
 }
 
-// countRecentFailures returns p's consecutive failures, or zero once it is due for another trial.
-func (p *path) countRecentFailures(now time.Time) int {
-	if now.Sub(p.failedAt) >= pathEvidenceLifetime {
-		return 0
-	}
-	return p.failureCount
-}
-
 // hasHealthierSite reports whether state's rack should import piece from another site than remote, whose path has just failed.
 func (p *pass) hasHealthierSite(state *rackContent, remote *groupContent, piece uint) bool {
 	failed := state.getPath(supplier{site: remote.site})
-	failureCount := failed.countRecentFailures(p.now)
-	if p.isStalled { // a trial of the failed path can wait
-		failureCount = failed.failureCount
-	}
-	return failureCount > 0 && slices.ContainsFunc(p.sites, func(other *groupContent) bool {
+	isTrialDue := !p.isStalled && p.now.Sub(failed.failedAt) >= pathEvidenceLifetime
+	return failed.failureCount > 0 && !isTrialDue && slices.ContainsFunc(p.sites, func(other *groupContent) bool {
 		// Only an import from a nearest site ends a stall, so a distant one does not replace its trial.
-		return (other.isNearest || !remote.isNearest) && p.canSupply(other, piece) && state.getPath(supplier{site: other.site}).failureCount < failureCount
+		from := supplier{site: other.site}
+		return (other.isNearest || !remote.isNearest) && p.canSupply(from, piece) && state.getPath(from).failureCount < failed.failureCount
 	})
+}
+
+// canSupply reports whether a rack may import piece from a supplier.
+func (c *content) canSupply(from supplier, piece uint) bool {
+	if remote := c.findGroup(from.site); remote != nil {
+		return c.isSourceSite(remote) && (remote.HasSeed || remote.Pieces.Test(piece))
+	}
+	state := c.findRack(from.rack)
+	return state != nil && !state.isBlocked && (state.hasSeed || state.Pieces.Test(piece))
+}
+
+// cancelLeasesFrom cancels the leases of c from source, and backs off their paths.
+func (s *Scheduler) cancelLeasesFrom(c *content, source *rack) {
+	for t := range s.transfers.iterateAll() {
+		if t.content == c && t.importer != nil && t.getSupplier().rack == source {
+			t.path.addFailure(s.now, t.startedAt, s.Tuning)
+			s.cancelTransfer(t)
+		}
+	}
 }
 
 // hasHealthierSupplier reports whether state's rack should avoid source, whose path fails. An importer
@@ -175,56 +158,4 @@ func (p *pass) hasHealthierSupplier(state, source *rackContent) bool {
 		return state.getPath(supplier{site: remote.site}).failureCount == 0 &&
 			slices.ContainsFunc(remote.offers, func(offer waitingOffer) bool { return p.needsPiece(state, offer.piece) })
 	})
-}
-
-// canSupply reports whether the site may import piece from remote.
-func (c *content) canSupply(remote *groupContent, piece uint) bool {
-	return c.isSourceSite(remote) && (remote.HasSeed || remote.Pieces.Test(piece))
-}
-
-// cancelOverdueImports cancels the leases that another path would have completed long ago.
-// The timeout of a lease follows its own path, so it never ends one that is always slow.
-func (s *Scheduler) cancelOverdueImports() {
-	minAge := tuning.ScaleDuration(s.Tuning.MinQueueTime, s.Tuning.LateFactor)
-	s.cancelSlowImports(minAge, func(t *transfer) bool {
-		return slices.ContainsFunc(t.content.racks, func(waiter *rackContent) bool { return s.hasFasterPath(waiter, t) })
-	})
-}
-
-// cancelSlowImports cancels the leases of at least minAge that isSlow selects, and backs off their paths.
-func (s *Scheduler) cancelSlowImports(minAge time.Duration, isSlow func(*transfer) bool) {
-	for t := range s.transfers.iterateUntil(s.now.Add(-minAge)) {
-		if t.importer != nil && isSlow(t) {
-			t.path.addFailure(s.now, t.startedAt, s.Tuning)
-			s.cancelTransfer(t)
-		}
-	}
-}
-
-// hasFasterPath reports whether waiter depends on the lease t, and could have imported its piece several times meanwhile.
-func (s *Scheduler) hasFasterPath(waiter *rackContent, t *transfer) bool {
-	c, isImporter := t.content, t.receiver == &waiter.receiver
-	if !waiter.IsDownloading || waiter.Pieces.Test(t.piece) || (!isImporter && (waiter.pending.Test(t.piece) || !s.canImport(c, waiter))) {
-		return false
-	}
-	maxLatency := tuning.ScaleDuration(s.now.Sub(t.startedAt)-s.computeDuplicateDelay(waiter), 1/s.Tuning.LateFactor)
-	if maxLatency < max(s.Tuning.MinQueueTime, s.timeout/2) {
-		return false
-	}
-	isFaster := func(from supplier) bool {
-		p := waiter.paths[from]
-		return p != nil && p != t.path && p.failureCount == 0 && p.latency > 0 && p.latency < maxLatency
-	}
-	hasFasterRack := false
-	for _, state := range c.racks {
-		if state.hasSeed || state.Pieces.Test(t.piece) {
-			if !isImporter && !state.hasUnreplicatedPieces {
-				return false
-			}
-			hasFasterRack = hasFasterRack || (!state.isBlocked && isFaster(supplier{rack: state.rack}))
-		}
-	}
-	return hasFasterRack || (t.isNewToSite() && slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
-		return c.canSupply(remote, t.piece) && isFaster(supplier{site: remote.site})
-	}))
 }

@@ -16,14 +16,13 @@ const initialRackCount = 4
 type rack struct {
 	topology.Location
 
-	members           []*member // most preferred as importer, source and standby first
-	ingress, egress   window
-	flowCount         float64 // pairs of servers over which it spreads its imports
-	groupImportCount  int     // running imports from the groups of split sites
-	checkedBytes      float64 // ingress.totalBytes at the latest checkOwnUplink
-	suspectsUpdatedAt time.Time
-	budget            queueBudget
-	baseLatency       time.Duration // lowest of a transfer from another rack of the site
+	members          []*member // most preferred as importer, source and standby first
+	ingress, egress  window
+	flowCount        float64 // pairs of servers over which it spreads its imports
+	groupImportCount int     // running imports from the groups of split sites
+	hasLateWindow    bool    // as of the start of checkTransfers
+	budget           queueBudget
+	baseLatency      time.Duration // lowest of a transfer from another rack of the site
 }
 
 // computeExportLoad returns the share of r's export quota that is in use. The quota is what the uplink

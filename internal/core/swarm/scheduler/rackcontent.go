@@ -33,10 +33,9 @@ type rackContent struct {
 	hasUnreplicatedPieces bool
 	// isBlocked is set while the rack fails to pass its pieces on, so that the site imports them again.
 	isBlocked bool
-	// isSlow is set while the rack imports from other sites far more slowly than another rack.
-	isSlow bool
-	// isLate is set while the rack is slow, or will complete far later than another. It is then the last choice as a source.
+	// isLate is set while the rack will complete far later than another. It is then the last choice as a source.
 	isLate        bool
+	pieceLatency  time.Duration            // as of checkLateRacks
 	importCount   int                      // completed
 	exportCount   int                      // completed while the rack had no unreplicated pieces
 	memberSamples map[*member]memberSample // as of sampledAt
@@ -62,23 +61,6 @@ func newRackContent(c *content, r *rack) *rackContent {
 	return &rackContent{
 		receiver: newReceiver(c, &pieceset.Holding{Pieces: bitset.New(c.pieceCount)}), rack: r, isStale: true,
 	}
-}
-
-// isBehind reports whether state's rack has lost more than maxLagWindowCount windows against another of its site.
-func (c *content) isBehind(state *rackContent) bool {
-	const maxLagWindowCount = 2
-	maxCount := float64(state.coveredCount+state.lateStartCount) + maxLagWindowCount*state.rack.ingress.computeSizeAtRate(state.rack.ingress.peakRate)
-	return slices.ContainsFunc(c.racks, func(other *rackContent) bool {
-		return other.IsDownloading && !other.hasUnreplicatedPieces && float64(other.coveredCount+other.lateStartCount) > maxCount
-	})
-}
-
-// keepsPace reports whether state's rack imports nearly as fast as any other.
-func (c *content) keepsPace(state *rackContent) bool {
-	const minRateShare = 0.7
-	return !slices.ContainsFunc(c.racks, func(other *rackContent) bool {
-		return other.IsDownloading && minRateShare*other.rack.ingress.peakRate > state.rack.ingress.peakRate
-	})
 }
 
 // computeDuplicateDelay returns how long state waits for pieces that are late or
@@ -135,6 +117,7 @@ func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
 	if len(holders) > 0 {
 		state.BaseRank = holders[0].BaseRank
 	}
+	failingCount := 0
 	for _, h := range holders {
 		if !h.isResponsive || !h.IsIncomplete() || h.member == state.seed {
 			continue
@@ -142,10 +125,10 @@ func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
 		coveringCount := state.countCoveringImporters(h)
 		if len(state.importers) == 0 {
 			state.BaseRank = h.BaseRank
-		} else if coveringCount > 0 && (!h.isHealthy() || h.BaseRank != state.BaseRank || coveringCount >= state.rack.getGatewayCount()) {
+		} else if coveringCount > 0 && (!h.isHealthy() || h.BaseRank != state.BaseRank || coveringCount >= state.rack.getGatewayCount()+failingCount) {
 			continue
 		}
-		state.importers = append(state.importers, h)
+		state.importers, failingCount = append(state.importers, h), failingCount+min(h.imports.failureCount, 1)
 	}
 }
 

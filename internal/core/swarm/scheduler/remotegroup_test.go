@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -11,7 +10,7 @@ import (
 // groups of its site learn of that seed, they take another group for the root of their trees.
 func TestSeedIsAdvertisedBeforeTheNextHeartbeat(t *testing.T) {
 	const pieceCount = 8
-	c := &content{id: 1, pieceCount: pieceCount, demand: newDemand(time.Time{}, pieceCount)}
+	c := &content{id: 1, pieceCount: pieceCount, demand: new(Scheduler).newDemand(pieceCount)}
 	c.advertised.IsDownloading = true
 	group := &remoteGroup{advertised: map[uint64]*advertisement{}}
 	group.advertiseContent(c, false)

@@ -172,7 +172,7 @@ func (s *Scheduler) Advance(now time.Time, timeout time.Duration) []Envelope {
 		s.checkTransfers()
 		s.checkContents()
 		s.appointStandbys()
-		s.checkOwnUplink()
+		s.checkOwnLinks()
 		s.checkAt = now.Add(s.Tuning.RetryInterval)
 	}
 	s.runPass()

@@ -7,19 +7,8 @@ import (
 	"time"
 )
 
-const (
-	// A trial needs a distant site with minLeadFactor times as many needed pieces as the relay has, or gains in one period.
-	minLeadFactor = 4
-	// A period of a relayMonitor includes slowStartRoundCount round trips, in which new connections reach their rate.
-	slowStartRoundCount = 12
-	// A bypass lasts while this site is minRelayGain times as fast as the relay.
-	// At minExtensionGain it gets one more period, since its windows may still be growing.
-	minRelayGain, minExtensionGain = 1.3, 1.05
-	// After a trial without gain, the next needs a relay whose rate has fallen, or whose pieces have grown, by retrialFactor.
-	retrialFactor = 3
-	// A trial beside a relay of several racks outlasts maxSparePeriodCount periods without gain.
-	maxSparePeriodCount = 3
-)
+// slowStartRoundCount is the round trips in which a new connection reaches its rate.
+const slowStartRoundCount = 12
 
 // A relayMonitor decides whether a nearest site is too slow to relay one content. Either its racks limit it or the
 // link that supplies it, and only a trial tells which: this site imports through it, from the sites beyond. If the link is the
@@ -27,9 +16,7 @@ const (
 type relayMonitor struct {
 	isBypassed  bool
 	isConfirmed bool // the relay has fallen behind, and is told to import from this site only
-	isExtended  bool
-	// sparePeriodCount is how many further periods without gain the bypass outlasts.
-	sparePeriodCount int
+	isExtended  bool // the trial has had a period without gain
 	// nearerRelay is the relay whose trial has bypassed this site too, and decides for both. Otherwise it is nil.
 	nearerRelay *remoteGroup
 
@@ -58,7 +45,7 @@ func (s *Scheduler) checkRelays(c *content) {
 			} else {
 				m.isBypassed, m.isConfirmed, m.nearerRelay = false, false, nil
 			}
-		case s.now.Sub(m.periodStart.takenAt) >= s.Tuning.ProgressTimeout+slowStartRoundCount*min(relay.site.baseLatency, s.Tuning.MinQueueTime):
+		case s.now.Sub(m.periodStart.takenAt) >= s.computeRelayPeriod(relay):
 			current := progressSample{
 				takenAt: s.now, relayCount: float64(relay.Pieces.Count()), ownCount: float64(c.advertised.Pieces.Count()), queuedImportExcess: s.queuedImportExcess,
 			}
@@ -67,7 +54,7 @@ func (s *Scheduler) checkRelays(c *content) {
 			case s.timeout > s.Tuning.MinTimeout && (!m.isBypassed || !m.isConfirmed): // process stalls make the rates of one period meaningless
 				m.isBypassed, m.isExtended = false, false
 			case m.isBypassed:
-				m.checkGain(current)
+				m.checkGain(current, s.Tuning.MinTrialGain, len(relay.site.racks) > 1)
 			case !c.hasSaturatedUplinks(m.periodStart, current):
 				defer s.startRelayTrial(c, relay, m.periodStart, current) // the loop would unmark the sites that are not nearest yet
 			}
@@ -76,23 +63,30 @@ func (s *Scheduler) checkRelays(c *content) {
 	}
 }
 
+func (s *Scheduler) computeRelayPeriod(relay *groupContent) time.Duration {
+	if relay.relayMonitor.isBypassed {
+		return s.computeTrialPeriod(relay)
+	}
+	return s.Tuning.OverdueTime
+}
+
+func (s *Scheduler) computeTrialPeriod(relay *groupContent) time.Duration {
+	return s.Tuning.ProgressTimeout + slowStartRoundCount*min(relay.site.baseLatency, s.Tuning.MinQueueTime)
+}
+
 // computeRates returns the pieces per second of the relay and of this site from start to end.
 func (start progressSample) computeRates(end progressSample) (relayRate, ownRate float64) {
 	seconds := end.takenAt.Sub(start.takenAt).Seconds()
 	return (end.relayCount - start.relayCount) / seconds, (end.ownCount - start.ownCount) / seconds
 }
 
-// checkGain confirms or ends the bypass.
-func (m *relayMonitor) checkGain(current progressSample) {
+// checkGain confirms or ends the bypass. If isGainLikely, a trial gets a second period, since a long route needs time to show its rate.
+func (m *relayMonitor) checkGain(current progressSample, minGain float64, isGainLikely bool) {
 	relayRate, ownRate := m.periodStart.computeRates(current)
 	// The counts include running transfers, so a few pieces are no evidence.
 	gainedCount := (ownRate - relayRate) * current.takenAt.Sub(m.periodStart.takenAt).Seconds()
-	m.isConfirmed = ownRate > minRelayGain*relayRate && (m.isConfirmed || math.Round(gainedCount) > minSamplePieceCount)
-	m.isExtended = !m.isConfirmed && !m.isExtended && ownRate > minExtensionGain*relayRate
-	if !m.isConfirmed && m.sparePeriodCount > 0 {
-		m.isExtended, m.sparePeriodCount = false, m.sparePeriodCount-1
-		return
-	}
+	m.isConfirmed = ownRate > minGain*relayRate && (m.isConfirmed || math.Round(gainedCount) > minSamplePieceCount)
+	m.isExtended = !m.isConfirmed && !m.isExtended && (isGainLikely || gainedCount > minSamplePieceCount)
 	if m.isBypassed = m.isConfirmed || m.isExtended; !m.isBypassed {
 		m.clearedRate, m.clearedCount = relayRate, current.relayCount
 	}
@@ -104,20 +98,19 @@ func (s *Scheduler) startRelayTrial(c *content, relay *groupContent, start, curr
 	m := &relay.relayMonitor
 	// A relay without any progress may be cut off, which the stallDetector handles.
 	relayRate, _ := start.computeRates(current)
-	if !relay.mayBeSlow() || relayRate <= 0 || (retrialFactor*relayRate > m.clearedRate && current.relayCount < retrialFactor*m.clearedCount) {
+	// After a trial without gain, the next needs a relay whose rate has fallen, or whose pieces have grown, by LateFactor.
+	isCleared := s.Tuning.LateFactor*relayRate > m.clearedRate && current.relayCount < s.Tuning.LateFactor*m.clearedCount
+	if !relay.mayBeSlow() || relayRate <= 0 || isCleared {
 		return
 	}
 	// A seed gives its own site other pieces than the next, so only the number of pieces shows a lead.
 	countLead := func(state *groupContent) float64 { return float64(state.Pieces.Count()) - current.ownCount }
-	minLeadCount := max(minLeadFactor*max(countLead(relay), current.relayCount-start.relayCount), minLeadPieceCount)
+	minLeadCount := max(s.Tuning.LateFactor*max(countLead(relay), relayRate*s.computeTrialPeriod(relay).Seconds()), minSamplePieceCount)
 	beyond := slices.DeleteFunc(slices.Clone(c.sites), func(state *groupContent) bool {
 		return state.isNearest || state.site.siteName == relay.site.siteName || state.site.getFirstHopName() != relay.site.getFirstHopName()
 	})
 	if m.isBypassed = slices.ContainsFunc(beyond, func(state *groupContent) bool { return countLead(state) >= minLeadCount }); m.isBypassed {
-		// Transfers between the relay's racks have waited, so a gain is likely. A long route needs several periods to show it.
-		if c.nearestCache, m.sparePeriodCount = (nearestCache{}), 0; len(relay.site.racks) > 1 {
-			m.sparePeriodCount = maxSparePeriodCount
-		}
+		c.nearestCache = nearestCache{}
 		s.cancelRelayImports(c, relay)
 		for _, state := range beyond {
 			if state.relayMonitor.isBypassed = state.site.isWholeSite() && state.mayBeSlow() && countLead(state) < minLeadCount; state.relayMonitor.isBypassed {
@@ -189,8 +182,9 @@ func (s *Scheduler) selectBypassingSites(c *content, nearest []*groupContent) []
 // hasSpareCapacity reports whether the sites behind this one gain nothing by importing through it.
 // While this process stalls, the site's rate would mislead a trial.
 func (s *Scheduler) hasSpareCapacity() bool {
+	isUntested := len(s.racks) > 1 && s.queuedImportAt.IsZero()
 	hasNoWait := s.queuedImportExcess < 0 && s.now.Sub(s.queuedImportAt) > s.Tuning.OverdueTime
-	return hasNoWait || s.now.Sub(s.fastLocalImportAt) < s.Tuning.OverdueTime || s.timeout > s.Tuning.MinTimeout
+	return isUntested || hasNoWait || s.now.Sub(s.fastLocalImportAt) < s.Tuning.OverdueTime || s.timeout > s.Tuning.MinTimeout
 }
 
 // observeLocalImport records whether a transfer between two racks of this site had to wait.

@@ -8,7 +8,6 @@ import (
 )
 
 // idleRackCost is added to the load of a rack that sends nothing to a receiver, so that few racks supply each.
-// A late rack always has it, or it could stay the only supplier of a faster receiver.
 const idleRackCost = 0.25
 
 // The cost of a rack rises once it has exported minExcessBytes more than the mean, for a further maxExcessCopies.
@@ -20,19 +19,21 @@ const (
 const maxExcludedSetCount = 6
 
 // chooseSource returns a transfer to r from a rack that isEligible accepts, or nil if none has room and a piece.
-// It prefers a reliable member, then the least loaded rack, then the member with the lowest gatewayCost.
+// It prefers a reliable member, then a rack that is not late, then the least loaded one, then the member with the lowest gatewayCost.
 func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *transfer {
 	racks := slices.DeleteFunc(slices.Clone(p.content.racks), func(state *rackContent) bool {
-		isFull := !state.rack.egress.hasRoom(p.now) || state.rack.computeExportLoad() >= p.getQuotaShare(state, r)
+		isFull := !p.hasEgressRoom(state, r) || state.rack.computeExportLoad() >= p.getQuotaShare(state, r)
 		return &state.receiver == r || !isEligible(state) || isFull
 	})
 	for _, state := range racks {
 		state.sourceCost = state.rack.computeExportLoad() + p.computeCopyCost(state)
-		if state.isLate || (state.countTransfersTo(r) == 0 && !state.isIdleSeed()) {
+		if state.countTransfersTo(r) == 0 && !state.isIdleSeed() {
 			state.sourceCost += idleRackCost
 		}
 	}
-	slices.SortStableFunc(racks, func(a, b *rackContent) int { return cmp.Compare(a.sourceCost, b.sourceCost) })
+	slices.SortStableFunc(racks, func(a, b *rackContent) int {
+		return cmp.Or(compareTrueFirst(!a.isLate, !b.isLate), cmp.Compare(a.sourceCost, b.sourceCost))
+	})
 	for _, isReliable := range []bool{true, false} {
 		for _, state := range racks {
 			if t := p.chooseSourceInRack(state, r, isReliable); t != nil {
@@ -41,6 +42,19 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 		}
 	}
 	return nil
+}
+
+// hasEgressRoom reports whether state's rack may start a transfer to r. The transfers to slower
+// receivers can fill its window, so that does not limit a remote site whose transfers complete in time.
+func (p *pass) hasEgressRoom(state *rackContent, r *receiver) bool {
+	egress, used := &state.rack.egress, r.paths[supplier{rack: state.rack}]
+	if state.isLate && used != nil && used.isSlowerThan(p.now, p.Tuning.OverdueTime) && float64(used.transferCount) >= p.Tuning.WindowReserve {
+		return false
+	}
+	if used == nil || used.latency == 0 || r.OfferLimit == 0 {
+		return egress.hasRoom(p.now)
+	}
+	return egress.hasRoom(p.now) || (!egress.isAtCap(p.now) && !used.isSlowerThan(p.now, egress.targetLatency))
 }
 
 // computeMeanExportCount omits the seed's rack, whose exports are not counted, and the late racks, which cannot send their share.
@@ -96,6 +110,9 @@ func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bo
 		cost := computeGatewayCost(&h.uploads, r.sourceCounts, h.Name, share, share)
 		if r.OfferLimit > 0 && !r.isSibling {
 			cost = p.computeDistantCost(&h.uploads, r.sourceCounts, h.Name, state.rack.computeExportQuota())
+			// One port may be too slow for the flows to several sites and to its rack peers.
+			fairCount := gatewayShareGain * max(float64(state.rack.egress.transferCount)/float64(len(state.sources)), share)
+			cost.excessCount = max(cost.excessCount, h.uploads.transferCount-int(fairCount))
 		}
 		if (best == nil || cost.compare(lowestCost) < 0) && p.collectCandidates(h, r, 0) {
 			best, lowestCost = &state.sources[index], cost

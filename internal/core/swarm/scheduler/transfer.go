@@ -18,7 +18,7 @@ type transfer struct {
 	source     *member      // nil if the source is in another site
 	importer   *member      // nil for an offer
 	site       *remoteGroup // the other site, or nil
-	path       *path        // nil for an offer
+	path       *path
 	// hasCloserHolder is set if a holder of a closer delta base than the source's has the piece too.
 	hasCloserHolder bool
 	wasNewToSite    bool // when the lease started
@@ -51,11 +51,10 @@ func (t *transfer) isFromGroup() bool { return t.site != nil && !t.site.isWholeS
 
 // startTransfer charges t to the resources of this site on its path.
 func (s *Scheduler) startTransfer(t *transfer) {
-	t.windows = t.windowArray[:0]
+	t.windows, t.path = t.windowArray[:0], t.receiver.getPath(t.getSupplier())
+	t.path.addTransfer(s.now)
 	if t.importer != nil {
 		t.windows = append(t.windows, &t.importer.rack.ingress)
-		t.path = t.receiver.getPath(t.getSupplier())
-		t.path.addTransfer(s.now)
 		if t.isFromGroup() {
 			t.importer.rack.groupImportCount++
 		}
@@ -151,14 +150,16 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 		return 0
 	}
 	latency, wireBytes := s.now.Sub(t.startedAt), max(float64(result.GetWireBytes()), 1)
+	t.path.addCompletion(s.now, t.startedAt)
 	t.receiver.latency = addLatencySample(t.receiver.latency, latency)
 	t.receiver.expectedSize += sampleWeight * (wireBytes - t.receiver.expectedSize)
 
+	if !t.lateAt.IsZero() { // A long latency would slow the growth of windows that it has left.
+		latency = min(latency, cmp.Or(t.windows[0].latency, latency))
+	}
 	targetLatency, windows := DecodeDuration(result.GetTargetLatencyMs(), time.Minute), t.windows
 	if t.importer != nil {
 		targetLatency, windows = s.recordImport(t, wireBytes, latency), windows[1:]
-	} else if s.isLimitedByOfferCount(t) {
-		targetLatency = min(max(targetLatency, t.receiver.latency), tuning.ScaleDuration(targetLatency, s.Tuning.LateFactor))
 	}
 	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
 	if t.importer != nil {
@@ -186,9 +187,8 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Duration) time.Duration {
 	c, r := t.content, t.importer.rack
 	t.importer.imports.recordSuccess(t.startedAt)
-	t.path.addCompletion(s.now, t.startedAt)
 	s.observeLocalImport(t)
-	c.bypass.recordImport(s.now, t.startedAt, c.classifyImport(t))
+	c.bypass.recordImport(s.now, t.startedAt, c.needsBypass(t), t.isNewToSite())
 	c.findRack(r).importCount++
 	s.recordEntry(c, t.site)
 	remote := c.findGroup(t.site)
@@ -199,10 +199,6 @@ func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Du
 	}
 	*baseLatency = min(cmp.Or(*baseLatency, latency), latency)
 	targetLatency := *baseLatency + s.computeBatchInterval() + s.computeQueueTime(c.findRack(r))
-	// A window follows the rate that it gets, so only a larger one wins more of a busy source.
-	if r.ingress.gain = 1; c.isBehind(c.findRack(r)) {
-		r.ingress.gain = s.Tuning.CatchUpGain
-	}
 	r.ingress.addCompletion(s.now, wireBytes, latency, targetLatency)
 	return targetLatency + tuning.ScaleDuration(time.Second, s.Tuning.WindowReserve*wireBytes/r.ingress.peakRate)
 }
@@ -218,11 +214,11 @@ func (s *Scheduler) releaseTransfer(t *transfer, result *swarmpb.Result) {
 		w.removeTransfer(t.expectedSize, t.content.pieceBytes)
 	}
 	t.receiver.sourceCounts[t.sourceName]--
+	t.path.removeTransfer(s.now)
 	if t.source != nil {
 		t.source.uploads.transferCount--
 	}
 	if t.importer != nil {
-		t.path.removeTransfer(s.now)
 		if t.isFromGroup() {
 			t.importer.rack.groupImportCount--
 		}
@@ -293,18 +289,25 @@ func (s *Scheduler) computeTimeout(t *transfer) time.Duration {
 	// A slow link delays all of its transfers, but a slow port is the fault of one server.
 	if t.site != nil {
 		latency = max(latency, cmp.Or(t.site.link.latency, s.Tuning.InitialLatency))
-	} else if t.source != nil {
+	} else if t.source != nil && !t.content.isRackLate(t.source.rack) {
 		latency = max(latency, t.source.rack.egress.latency)
 	}
 	if t.receiver.coveredCount >= t.content.pieceCount && t.receiver.latency > 0 { // the rack has nothing else to request
 		latency /= 2
 	}
-	return min(tuning.ScaleDuration(latency, s.Tuning.LateFactor), s.computeOvertakenDeadline(t))
+	timeout := min(tuning.ScaleDuration(latency, s.Tuning.LateFactor), s.computeAlternativeDeadline(t))
+	if t.importer.rack.hasLateWindow { // The mean latencies follow the slow transfers.
+		return min(timeout, s.computeDeadline(t, s.timeout/2))
+	}
+	return timeout
 }
 
 // checkTransfers frees the windows of late transfers, and cancels those that their racks cannot wait for.
 func (s *Scheduler) checkTransfers() {
 	s.transfers.compactSlots()
+	for _, r := range s.racks {
+		r.hasLateWindow = r.ingress.isLate(s.now)
+	}
 	for t := range s.transfers.iterateUntil(s.now.Add(-tuning.ScaleDuration(s.Tuning.MinQueueTime, s.Tuning.LateFactor/2))) {
 		if s.now.Sub(t.startedAt) > s.computeTimeout(t) {
 			status := swarmpb.Status_STATUS_INTERRUPTED
@@ -314,14 +317,12 @@ func (s *Scheduler) checkTransfers() {
 			s.markLate(t, status)
 		}
 	}
-	s.cancelOverdueImports()
 	var slowReceivers []*receiver
 	s.cancelTransfers(func(t *transfer) bool {
 		if t.lateAt.IsZero() || t.importer == nil {
 			return !t.lateAt.IsZero() && s.now.Sub(t.lateAt) > s.Tuning.MaxDuplicateDelay
 		}
-		state := t.content.findRack(t.importer.rack)
-		isCancelled := s.now.Sub(t.lateAt) >= s.computeDuplicateDelay(state)
+		isCancelled := s.now.Sub(t.lateAt) >= s.computeCancelDelay(t)
 		if isCancelled && t.importer.isResponsive && !slices.Contains(slowReceivers, t.receiver) {
 			slowReceivers = append(slowReceivers, t.receiver)
 		}

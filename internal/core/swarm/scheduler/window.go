@@ -202,8 +202,7 @@ type port struct {
 
 // checkTrial lets p compete for one transfer some time after a failure, which may have been the other end's.
 func (p *port) checkTrial(now time.Time, parameters *tuning.Parameters) {
-	const backoffFactor = 5
-	p.isTrialDue = p.failureCount > 0 && now.Sub(p.failedAt) > backoffFactor*parameters.ComputeBackoff(2*p.failureCount-1)
+	p.isTrialDue = p.failureCount > 0 && now.Sub(p.failedAt) > tuning.ScaleDuration(parameters.ComputeBackoff(2*p.failureCount-1), parameters.LateFactor)
 }
 
 // getPenalty returns the failures that count against a further transfer through p.

@@ -23,8 +23,6 @@ type Parameters struct {
 	// PathGain is the size of an egress or site link window relative to the ingress windows
 	// that it feeds, so that it is full only if its link is far slower.
 	PathGain float64
-	// CatchUpGain multiplies the ingress window of a rack that is behind the others of its site.
-	CatchUpGain float64
 	// SharedQuotaShare is the share of a rack's export quota that receivers with other sources may fill.
 	SharedQuotaShare float64
 	// GroupBudgetGain is the weight in the queue budget of an import from a group of a split site, for which many racks wait.
@@ -57,9 +55,6 @@ type Parameters struct {
 	FlowBudgetBytes float64
 	// OfferLeadTime is how early a site requests the offers that it will need.
 	OfferLeadTime time.Duration
-	// OverdueTime is how long a rack waits for a piece that a blocked rack
-	// of its site has, before the site imports it again.
-	OverdueTime time.Duration
 	// MaxStripeLag is by how much download time a stripe may lag, before a group requests it outside its tree.
 	MaxStripeLag time.Duration
 	// IdleQuotaShare is the share of its export quota below which the rack of a seed supplies other groups of its site.
@@ -74,8 +69,15 @@ type Parameters struct {
 
 	// ProgressTimeout is how long a download is slow before the node tries sources outside its rack without a lease.
 	ProgressTimeout time.Duration
-	// LateFactor times the typical latency is the age at which a transfer is late.
+	// LateFactor is how many times as soon another server, rack or site must complete some work for that work to move.
 	LateFactor float64
+	// OverdueTime is the latency above which a transfer is slow even without a comparison, and justifies a trial.
+	OverdueTime time.Duration
+	// MinTrialGain is how many times as fast as the regular supply a direct import, or one through a transit site, must be.
+	MinTrialGain float64
+	// TrialBackoffFactor multiplies the time until the next trial after each that failed, up to MaxTrialBackoff.
+	TrialBackoffFactor float64
+	MaxTrialBackoff    time.Duration
 	// InitialLatency stands in for the typical latency until a transfer completes.
 	InitialLatency time.Duration
 	// DuplicateDelayShare is the share of a rack's remaining download time for which it
@@ -146,7 +148,6 @@ func GetDefaults() *Parameters {
 		MaxQueueTime:       500 * time.Millisecond,
 		MinQueueTime:       250 * time.Millisecond,
 		StallQueueShare:    0.25,
-		CatchUpGain:        1.4,
 		SharedQuotaShare:   0.8,
 		PathGain:           1.6,
 		GroupBudgetGain:    4,
@@ -164,7 +165,6 @@ func GetDefaults() *Parameters {
 		MaxFlowCount:              16,
 		FlowBudgetBytes:           32 << 10,
 		OfferLeadTime:             250 * time.Millisecond,
-		OverdueTime:               time.Second,
 		MaxStripeLag:              time.Second,
 		IdleQuotaShare:            0.1,
 
@@ -174,6 +174,10 @@ func GetDefaults() *Parameters {
 
 		ProgressTimeout:     2 * time.Second,
 		LateFactor:          4,
+		OverdueTime:         time.Second,
+		MinTrialGain:        1.4,
+		TrialBackoffFactor:  3,
+		MaxTrialBackoff:     2 * time.Minute,
 		InitialLatency:      2 * time.Second,
 		DuplicateDelayShare: 0.25,
 		MaxDuplicateDelay:   10 * time.Second,
@@ -211,6 +215,11 @@ func GetDefaults() *Parameters {
 // ComputeBackoff returns how long a server is not used after failureCount consecutive failures.
 func (p *Parameters) ComputeBackoff(failureCount int) time.Duration {
 	return min(p.MinBackoff<<min(failureCount, 16), p.MaxBackoff)
+}
+
+// ComputeTrialBackoff returns how long to wait after a trial without gain, given the previous wait or zero.
+func (p *Parameters) ComputeTrialBackoff(previous time.Duration) time.Duration {
+	return min(max(ScaleDuration(previous, p.TrialBackoffFactor), p.ProgressTimeout), p.MaxTrialBackoff)
 }
 
 // ScaleDuration returns duration times factor.
