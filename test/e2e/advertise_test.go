@@ -166,7 +166,6 @@ func TestSiteThatOnlyDialsOutSuppliesAnother(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1, "--advertise", ReserveAddress(t))
 	source := publishEverywhere(t, fleet, "v1", 1)
-	fleet.startSpareVoter()
 	fleet.Origins[0].Stop()
 	second := fleet.StartAgent("fra", "r1")
 	WaitUntil(t, "the second server has a release", func() bool { return hasCurrentSymlink(second) })

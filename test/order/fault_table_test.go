@@ -311,3 +311,43 @@ func TestRecoveryFromABackupKeepsTheLaterRecordOfAServer(t *testing.T) {
 	f.runCommand(0, "trackers", "recover", "--backup", f.getPath("group.backup")).RequireSuccess(t)
 	f.requireFinal("v2")
 }
+
+func TestServersThatOnlyDialOutVote(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, oneSite)
+	for _, agent := range f.agents {
+		agent.args = append(agent.args, "--advertise", e2e.ReserveAddress(t))
+	}
+	f.startWithFirstRelease()
+	_, others := f.waitForVoters(2)
+	killNodes(others[0])
+	f.publish(0, "v2").RequireSuccess(t)
+	killNodes(f.trackers...)
+	startNodes(others[0])
+	f.waitUntilActive("v2", f.agents...)
+
+	startNodes(f.trackers...)
+	f.waitForVoters(2)
+	killNodes(f.origins...)
+	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+	f.waitForVoters(2)
+
+	// The two voting servers admit the emptied tracker, although neither can dial the other.
+	killNodes(f.trackers...)
+	rebuildNodes(f.trackers...)
+	f.waitForVoters(2)
+	f.runCommand(0, "rollback", "v2", "--wait").RequireSuccess(t)
+}
+
+func TestVotersThatStopTogetherAreReplaced(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	voters, _ := f.waitForVoters(2)
+	for _, voter := range voters {
+		voter.SendSignal(syscall.SIGTERM)
+	}
+	for _, voter := range voters {
+		voter.Wait().RequireSuccess(t)
+	}
+	f.runCommand(0, "pause").RequireSuccess(t)
+}

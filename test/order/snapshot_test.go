@@ -3,9 +3,12 @@ package order
 import (
 	"os/exec"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/e2e"
 )
 
 // runWithoutMount runs script, in which $0 is the image of mountFreezable, while that of a stopped node is not mounted.
@@ -65,4 +68,23 @@ func TestServersFinishAfterTheOriginIsLostAndEveryHostHasRebooted(t *testing.T) 
 	require.Contains(t, f.runCommand(0, "trackers").Stdout, "waits for origin-0")
 	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
 	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+}
+
+func TestTrackerRebootsWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, threeTrackers)
+	rebooted, custodian, absent := f.trackers[0], f.trackers[1], f.trackers[2]
+	rebooted.mountFreezable(t)
+	f.startWithFirstRelease()
+	f.waitForMembers(f.trackers...)
+	// A suspended process is unreachable only after the status timeout, which a retirement also requires.
+	absent.SendSignal(syscall.SIGSTOP)
+	e2e.WaitUntil(t, "the third tracker is unreachable", func() bool { return f.listRoles("--tracker", rebooted.address)[absent.address] == "unreachable" })
+	absent.Kill()
+	f.publish(0, "v2", "--wait").RequireSuccess(t)
+	rebooted.Stop()
+	rebooted.runWithoutMount(t, "true")
+	startNodes(rebooted)
+	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
+	require.Contains(t, custodian.ReadStderr(), "the retired member has returned")
 }

@@ -141,7 +141,7 @@ func TestFirstCommandWaitsForNodesWithSlowDisks(t *testing.T) {
 	require.Len(t, nodes, 2)
 }
 
-func TestOriginVotesAmongManyServersThatCannotBeDialed(t *testing.T) {
+func TestOriginVotesAmongManyServersThatAnswerNoPoll(t *testing.T) {
 	w := newWorld(t, 1, 1, 40)
 	for _, server := range w.nodes[1:] {
 		server.isBehindFirewall = true

@@ -21,8 +21,9 @@ import (
 // the logs that they describe. No earlier cluster commits after it, and each ID joins one cluster at most.
 //
 // If a member is absent, and the others cannot rule out that it is the only holder of a command, they wait for it. The one
-// exception keeps rollouts going after a power loss: a majority in which every process has restarted, and no disk is known
-// to be lost, founds a cluster that confirms switches, but accepts no command until the absent members have answered.
+// exception keeps rollouts going after a power loss: a majority in which every process has restarted since it last heard from
+// the absent members, and no disk is known to be lost, founds a cluster that confirms switches, but accepts no command until
+// those have answered.
 
 // absenceTimeout is how long a process that has started waits for absent members, before it founds a cluster that awaits them.
 const absenceTimeout = 5 * time.Second
@@ -79,25 +80,19 @@ type evidence struct {
 	voterCount, presentCount     int
 	intactCount, unverifiedCount int
 	lost                         []*consensuspb.Voter
-	hasRunningVoter              bool
 }
 
 func (r *Replica) countEvidence(voters []*consensuspb.Voter, participants []participant) evidence {
 	counts := evidence{voterCount: len(voters)}
 	for _, voter := range voters {
 		index := slices.IndexFunc(participants, func(found participant) bool { return isSameMember(found.member, voter) })
-		isPlaceholder := voter.GetIsPlaceholder() && r.log.isEstablished() // It has acknowledged nothing.
-		var status *consensuspb.Status
-		if index >= 0 {
-			status = participants[index].status
-			counts.presentCount++
-			counts.hasRunningVoter = counts.hasRunningVoter || status.GetHasBeenCurrent()
+		if index < 0 { // Even a member with a placeholder may have confirmed a command, in a later cluster.
+			continue
 		}
+		counts.presentCount++
+		status := participants[index].status
 		identity := status.GetIdentity()
 		switch diskState := identity.GetDiskState(); {
-		case isPlaceholder:
-			counts.intactCount++
-		case index < 0:
 		case diskState == consensuspb.DiskState_DISK_STATE_LOST && voter.GetId() != 0 && slices.Contains(append(slices.Clip(identity.GetEarlierIds()), identity.GetVoterId()), voter.GetId()):
 			counts.unverifiedCount++ // It has become a voter with this disk, and has yet to receive the log.
 		case status.GetGroupId() != getGroupID(r.getHead()), diskState == consensuspb.DiskState_DISK_STATE_LOST:
@@ -123,8 +118,12 @@ func (e evidence) includesHolder() bool {
 	return reliableCount >= e.voterCount-e.voterCount/2
 }
 
-// permitsAwaiting reports whether the participants may found a cluster that awaits the absent members.
-func (e evidence) permitsAwaiting() bool { return len(e.lost) == 0 && !e.hasRunningVoter }
+// haveRestartedWithout reports whether every one of participants has restarted since it last heard from any of absent.
+func haveRestartedWithout(participants []participant, absent []*consensuspb.Voter) bool {
+	return !slices.ContainsFunc(participants, func(found participant) bool {
+		return len(omitVoters(absent, found.status.GetContacted()...)) < len(absent)
+	})
+}
 
 // foundingPlan describes a cluster that this process could found.
 type foundingPlan struct {
@@ -159,10 +158,9 @@ func (r *Replica) planFounding() (*foundingPlan, error) {
 	for _, voters := range sets {
 		switch counts := r.countEvidence(voters, participants); {
 		case !counts.hasMajority():
-			return nil, fmt.Errorf("the tracker group has no majority: %d of %d members are required, and %s cannot be reached",
-				len(voters)/2+1, len(voters), describeVoters(uniteVoters(absent, awaited)))
+			return nil, newMinorityError(voters, uniteVoters(absent, awaited))
 		case counts.includesHolder():
-		case counts.permitsAwaiting():
+		case len(counts.lost) == 0 && haveRestartedWithout(participants, absent):
 			plan.awaited = uniteVoters(awaited, absent)
 		case 2*len(counts.lost) >= len(voters) || len(absent) == 0:
 			return nil, fmt.Errorf("%s: %w", describeVoters(counts.lost), errMajorityLost)
@@ -174,6 +172,10 @@ func (r *Replica) planFounding() (*foundingPlan, error) {
 }
 
 var errMajorityLost = errors.New("most members of the tracker group have lost their disks; run `rackswarm trackers recover`")
+
+func newMinorityError(voters, absent []*consensuspb.Voter) error {
+	return fmt.Errorf("the tracker group has no majority: %d of %d members are required, and %s cannot be reached", len(voters)/2+1, len(voters), describeVoters(absent))
+}
 
 func newAbsenceError(absent []*consensuspb.Voter) error {
 	return fmt.Errorf("the tracker group waits for %s, which may hold a command that a restarted member has lost; if that is gone for good, run `rackswarm trackers recover`", describeVoters(absent))
@@ -195,6 +197,9 @@ func (r *Replica) tryFounding() {
 	}
 	if r.founding.err = r.explainWaiting(); r.founding.err != nil {
 		r.founding.ids = nil
+		return
+	}
+	if r.tryFoundingAsCustodian() {
 		return
 	}
 	plan, err := r.planFounding()

@@ -69,6 +69,15 @@ func (h *history) injectFault(target *host) {
 		target.HungUntil = h.getTime().Add(h.drawDuration(10 * time.Second))
 	case 7, 8, 9:
 		h.loseDisk(target)
+	case 10, 11:
+		h.tracef("stop %s", target.Address)
+		h.scheduleOn(target, 0, func() {
+			target.Apply(target.Replica.StartHandover)
+			h.scheduleOn(target, h.drawDuration(time.Second), func() {
+				h.kill(target)
+				h.schedule(h.drawDuration(15*time.Second), func() { h.restartIfDown(target) })
+			})
+		})
 	}
 }
 

@@ -182,7 +182,11 @@ func (l *log) compact() *raftpb.Snapshot {
 
 // compareLogs orders the logs of one group as Raft does. Imported logs differ only in their states, and voter IDs break a tie.
 func compareLogs(a, b *consensuspb.Status) int {
-	return cmp.Or(cmp.Compare(a.GetLastTerm(), b.GetLastTerm()), cmp.Compare(a.GetLastIndex(), b.GetLastIndex()), compareStates(a, b))
+	return cmp.Or(compareLogEnds(a, b), compareStates(a, b))
+}
+
+func compareLogEnds(a, b *consensuspb.Status) int {
+	return cmp.Or(cmp.Compare(a.GetLastTerm(), b.GetLastTerm()), cmp.Compare(a.GetLastIndex(), b.GetLastIndex()))
 }
 
 // compareStates orders the logs of different groups, and those that were imported.

@@ -49,7 +49,7 @@ func (r *Replica) leadMembers() {
 	} else if set.unsettledSince.IsZero() {
 		set.unsettledSince = r.now
 	}
-	if !isEqual && r.hasUsableMajority(voters) {
+	if !isEqual && r.hasUsableMajority(voters) && r.hasUsableMajority(configuration.GetVoters()) {
 		r.proposeVoters(voters)
 	} else if !r.isTracker() {
 		r.transferLeadership()
@@ -113,12 +113,13 @@ func (r *Replica) renewVoters(voters []*consensuspb.Voter) (renewed []*consensus
 }
 
 // isUsable reports whether member has answered without a disk error within the status timeout, or has not been polled for that long.
+// A member that is about to stop is not usable.
 func (r *Replica) isUsable(member *consensuspb.Voter) bool {
 	known := r.peers.byAddress[r.resolveAddress(member)]
 	if r.isSelf(member) || known == nil {
 		return true
 	}
-	if known.hasFailed && r.candidates.byName[member.GetNodeName()] == nil { // Its stream has ended too.
+	if known.isStopping() || known.hasFailed && r.candidates.byName[member.GetNodeName()] == nil { // Its stream has ended too.
 		return false
 	}
 	return r.now.Sub(known.usableAt) < r.computeStatusTimeout() && (known.status == nil || known.status.GetNodeName() == member.GetNodeName())
@@ -186,19 +187,21 @@ func (r *Replica) proposeVoters(voters []*consensuspb.Voter) {
 	_ = r.node.ProposeConfChange(change) // Raft drops it while another change is in progress.
 }
 
-// transferLeadership makes an origin or a server hand over to a tracker that has caught up.
-func (r *Replica) transferLeadership() {
+// transferLeadership makes the leader hand over to another tracker that has caught up, and reports whether there is one.
+func (r *Replica) transferLeadership() (hasSuccessor bool) {
 	if r.node.BasicStatus().LeadTransferee != raft.None {
-		return
+		return true
 	}
 	var successorID uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		known := r.peers.findByVoterID(id)
-		if r.isAnswering(known) && known.status.GetNodeName() == "" && known.status.GetIsVoting() && progress.Match >= r.log.appliedIndex {
-			successorID = id
+		isTracker := r.isAnswering(known) && known.status.GetNodeName() == "" && !known.isStopping()
+		if isTracker && known.status.GetIsVoting() && progress.Match >= r.log.appliedIndex {
+			successorID = max(successorID, id)
 		}
 	})
 	if successorID != raft.None {
 		r.node.TransferLeader(successorID)
 	}
+	return successorID != raft.None
 }

@@ -66,7 +66,7 @@ func (r *Replica) tryOffer() {
 	case !slices.ContainsFunc(members, r.isSelf):
 		r.founding.err = newNotMemberError(offer)
 	case 2*len(absent) >= len(members):
-		r.founding.err = fmt.Errorf("the tracker group has no majority: %d of %d members are required, and %s cannot be reached", len(members)/2+1, len(members), describeVoters(absent))
+		r.founding.err = newMinorityError(members, absent)
 	case 2*len(participants) <= len(members), !isComplete:
 	case slices.ContainsFunc(participants, func(found participant) bool { return found.status.GetGroupId() == getGroupID(offer) }):
 		r.retryOffer(participants)

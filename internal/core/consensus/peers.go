@@ -34,6 +34,12 @@ type peer struct {
 	usableAt   time.Time
 	hasFailed  bool             // the last poll
 	roundTrips [3]time.Duration // of the last polls, of which the first on a connection includes its handshakes
+	// stoppingDigest is the token digest of the last process at address that has announced its stop.
+	stoppingDigest []byte
+}
+
+func (p *peer) isStopping() bool {
+	return p.status != nil && bytes.Equal(p.stoppingDigest, p.status.GetTokenDigest())
 }
 
 // peerTable holds what a process knows about the others.
@@ -120,6 +126,30 @@ func (r *Replica) findPeer(member *consensuspb.Voter) *peer {
 	return known
 }
 
+// recordContacts updates r.contacted, which has only present members.
+func (r *Replica) recordContacts() {
+	r.contacted = slices.DeleteFunc(uniteVoters(listVoterSets(r.getConfiguration())...), func(member *consensuspb.Voter) bool {
+		return r.findPeer(member) == nil && findVoter(r.contacted, member) == nil
+	})
+}
+
+// FindNodeName returns the name of the origin or server that is expected at address, or "" if a tracker may be.
+func (r *Replica) FindNodeName(address string) (name string) {
+	for _, member := range r.listKnownMembers() {
+		if r.resolveAddress(member) == address {
+			if name = member.GetNodeName(); name == "" {
+				return ""
+			}
+		}
+	}
+	if name == "" && slices.Contains(r.listCandidateAddresses(), address) {
+		if index := slices.IndexFunc(r.candidates.Candidates, func(node Candidate) bool { return node.Address == address }); index >= 0 {
+			name = r.candidates.Candidates[index].Name
+		}
+	}
+	return name
+}
+
 // isSelf reports whether member is this process, whatever its ID.
 func (r *Replica) isSelf(member *consensuspb.Voter) bool {
 	if member.GetNodeName() != "" || !r.isTracker() {
@@ -172,7 +202,7 @@ func (r *Replica) NewPollRequest(now time.Time, address, nodeAddress string) *co
 		r.peers.byAddress[address] = &peer{address: address, usableAt: now}
 	}
 	r.peers.lastOwnAddress = cmp.Or(nodeAddress, r.peers.lastOwnAddress)
-	request, members := &consensuspb.PollRequest{Token: r.config.Token}, r.listKnownMembers()
+	request, members := &consensuspb.PollRequest{Token: r.config.Token, IsStopping: r.isStopping()}, r.listKnownMembers()
 	_, isCaller := r.peers.callers[address]
 	isSought := !isCaller || slices.Contains(r.listCandidateAddresses(), address)
 	for _, member := range members {
@@ -189,6 +219,9 @@ func (r *Replica) NewPollRequest(now time.Time, address, nodeAddress string) *co
 			request.HeadPosition = record.EncodePosition(r.getHead().State.Position)
 		}
 	}
+	if r.log != nil && !r.hasLeader() { // A tracker that has been removed may have to found the next cluster.
+		nodeAddress = cmp.Or(nodeAddress, r.peers.lastOwnAddress)
+	}
 	if isSought { // Two processes would otherwise poll each other for ever.
 		request.CallerAddress = nodeAddress
 	}
@@ -204,9 +237,13 @@ func (r *Replica) HandlePoll(now time.Time, request *consensuspb.PollRequest) *c
 			r.peers.callers[request.GetCallerAddress()] = now
 		}
 	}
+	caller := r.peers.findSender(request.GetToken())
+	if caller != nil && request.GetIsStopping() {
+		caller.stoppingDigest = caller.status.GetTokenDigest()
+		r.reviewMembers()
+	}
 	status := r.getStatus()
 	// A process that cannot dial the caller could send it no message.
-	caller := r.peers.findSender(request.GetToken())
 	status.IsAvailable = status.GetIsAvailable() && r.isAnswering(caller) && r.isAvailableTo(caller)
 	// Nodes take every signed record as committed, so only a member may receive one that is not.
 	status.HasComparedHead = request.GetHeadPosition() != nil
@@ -225,10 +262,16 @@ func (r *Replica) getStatus() *consensuspb.Status {
 		TokenDigest: r.tokenDigest, NodeName: r.config.NodeName, Identity: r.identity,
 		HasLeader: r.hasLeader() && r.CheckDisk() == nil, IsLeader: r.isLeader() && r.CheckDisk() == nil,
 		IsVoting:    r.CheckWritable() == nil && len(r.getConfiguration().GetPrevious()) == 0,
-		IsAvailable: r.node == nil && r.writes.isEmpty() && r.CheckDisk() == nil, HasBeenCurrent: r.hasBeenCurrent, HasDiskError: r.CheckDisk() != nil,
+		IsAvailable: r.node == nil && r.writes.isEmpty() && r.CheckDisk() == nil && !r.isStopping(), HasDiskError: r.CheckDisk() != nil,
 		IsSettled: r.isLeader() && r.isSettled(), HasWebhook: r.hasWebhook && r.CheckWritable() == nil, OfferedGroupId: getGroupID(r.founding.offer),
 	}
 	status.HasStableMembers = r.isLeader() && r.now.Sub(r.stableSince) > stabilityDelay
+	if !status.GetHasLeader() {
+		status.Contacted = r.contacted
+	}
+	if retired := r.handover.retiredIdentity; retired != nil && !r.writes.isEmpty() { // After a crash, it could still resume that ID.
+		status.Identity = retired
+	}
 	if r.log != nil {
 		head := r.getHead().State
 		status.LastIndex, status.LastTerm = r.log.getLast()
@@ -281,6 +324,7 @@ func (r *Replica) HandleStatus(now time.Time, address string, polledAt time.Time
 		if !status.GetHasDiskError() {
 			known.usableAt = now
 		}
+		r.acceptCustody(known)
 	}
 	r.reviewMembers()
 }

@@ -89,10 +89,13 @@ type Replica struct {
 	*voter // nil while the process is idle
 	node   *raft.RawNode
 
-	hasBeenCurrent, hasWebhook bool
-	peers                      peerTable
-	candidates                 candidateSet
-	founding                   founding
+	hasWebhook bool
+	// contacted are the members that have answered this process while it had a leader.
+	contacted  []*consensuspb.Voter
+	handover   handover
+	peers      peerTable
+	candidates candidateSet
+	founding   founding
 
 	startedReadID, finishedReadID uint64
 }
@@ -211,11 +214,15 @@ func (r *Replica) reviewMembers() {
 	case r.CheckDisk() != nil:
 	case r.isLeader():
 		r.leadMembers()
-	case !r.hasLeader():
+	case !r.hasLeader() && !r.isStopping():
 		r.tryFounding()
 	}
 	if r.CheckWritable() == nil {
+		r.recordContacts()
 		r.adoptLedger()
+	}
+	if r.isStopping() && !r.handover.isFinished {
+		r.handover.isFinished = r.tryHandover()
 	}
 	r.advance()
 }

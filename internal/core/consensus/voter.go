@@ -107,7 +107,7 @@ func (r *Replica) HandleMessage(now time.Time, message *consensuspb.Message) {
 	if sender == nil || proto.Unmarshal(message.GetRaftMessage(), step) != nil || step.GetTo() != r.identity.GetVoterId() || r.CheckDisk() != nil {
 		return
 	}
-	if r.node == nil && r.isAvailableTo(sender) && message.GetClusterId() != 0 {
+	if r.node == nil && !r.isStopping() && r.isAvailableTo(sender) && message.GetClusterId() != 0 {
 		r.editIdentity(func(next *consensuspb.Identity) { next.ClusterId = message.GetClusterId() })
 		r.startVoter()
 	}
@@ -175,7 +175,6 @@ func (r *Replica) finishStep() {
 	if r.identity.GetOwnsLog() && r.identity.GetDiskState() != r.selectDiskState() {
 		r.editIdentity(func(next *consensuspb.Identity) { next.DiskState = r.selectDiskState() })
 	}
-	r.hasBeenCurrent = r.hasBeenCurrent || r.CheckWritable() == nil
 	if !r.isLeader() {
 		r.leaderSince = time.Time{}
 		return

@@ -723,7 +723,7 @@ func (x *NodeMessage) GetDialRequests() []*DialRequest {
 // DialRequest asks a node that admits no inbound connection to dial its sender.
 type DialRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// To a tracker: the name of the node that must dial. From a tracker: the HOST:PORT of the sender.
+	// To a tracker: the name of the node that must dial. From a tracker: the HOST:PORT of the sender, or empty if that is the tracker.
 	Peer          string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -170,7 +170,10 @@ func (n *node) createComponents() (err error) {
 	n.dialer = transport.NewDialer(config.Credentials, transport.Options{DSCP: config.DSCP})
 	n.server, n.routes = transport.NewServer(config.Credentials, config.Logger), http.NewServeMux()
 	n.server.HandleHTTP(n.routes)
-	n.dialBack = transport.NewDialBack(n.dialer, n.server, func(address, token string) { n.session.RequestDial(n.peers.getFleet(), address, token) })
+	n.dialBack = transport.NewDialBack(n.dialer, n.server, func(address, token string) {
+		n.session.RequestDial(n.peers.getFleet(), address, token)
+		n.group.RequestDial(address, token)
+	})
 	n.dialBack.FindRemoteSite = func(address string) string { return n.peers.getFleet().FindRemoteSite(config.Self.Site, address) }
 	n.peerDialer = n.dialBack.NewDialer()
 	n.exchange = exchange.New(exchange.Config{
@@ -260,24 +263,29 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 
-	group.Go(func() error { return n.server.Serve(ctx, listener) })
+	// The components of a voter run until it has handed over.
+	voterContext, stopVoter := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopVoter()
+	group.Go(func() error { return n.server.Serve(voterContext, listener) })
 	for _, run := range []func(context.Context) error{n.exchange.Run, n.session.Run, endpoints.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	<-n.peers.loaded
 	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.advertiser.Run, n.dialBack.Run, n.survey.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run, n.group.Run, n.runConfirmations} {
-		group.Go(func() error {
-			run(ctx)
-			return nil
-		})
+	for _, run := range []func(context.Context){n.advertiser.Run, n.survey.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run, n.runConfirmations} {
+		group.Go(func() error { run(ctx); return nil })
+	}
+	for _, run := range []func(context.Context){n.dialBack.Run, n.group.Run} {
+		group.Go(func() error { run(voterContext); return nil })
 	}
 	config.Logger.Info("node started", "node_name", config.Self.Name, "location", config.Self.String(),
 		"is_origin", config.Self.IsOrigin, "listen_address", listener.Addr().String())
 	monitoring.NotifyStarted(config.Logger)
 	<-ctx.Done()
 	config.Logger.Info("node stopping", "cause", context.Cause(ctx))
+	n.group.HandOver(ctx)
+	stopVoter()
 	return group.Wait()
 }
 

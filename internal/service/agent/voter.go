@@ -20,7 +20,7 @@ func (n *node) joinGroup() (err error) {
 	if err != nil {
 		return err
 	}
-	n.group.Register(n.server, n.routes)
+	n.group.Register(n.server, n.routes, n.dialBack)
 	n.dialer.HandleRelay(n.server, n.session.HasDirectStream)
 	n.confirmations = &confirmer{
 		session: n.session, ledger: n.ledger, peers: n.peers, logger: n.config.Logger, requests: wakeup.NewSignal(),

@@ -55,7 +55,7 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	}))
 	routes.Handle("POST "+trackerpb.PathNewest, trackergroup.NewNewestHandler(t.ledger,
 		func(ctx context.Context, _ uint32) error { return t.confirmNewest(ctx) }, func() []string { return t.group.GetView().ListVoterAddresses() }))
-	t.group.Register(server, routes)
+	t.group.Register(server, routes, transport.NewDialBack(t.group.GetDialer(), server, t.requestDial))
 	return routes
 }
 

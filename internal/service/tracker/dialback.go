@@ -14,6 +14,17 @@ func (t *Tracker) forwardDialRequests(sender *session, requests []*trackerpb.Dia
 	}
 }
 
+// requestDial asks the node at address to dial this tracker.
+func (t *Tracker) requestDial(address, token string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, known := range t.nodes {
+		if known.owner != nil && known.owner.member.Address == address {
+			known.owner.queueDialRequest(&trackerpb.DialRequest{Token: token})
+		}
+	}
+}
+
 // queueDialRequest requires Tracker.mutex.
 func (s *session) queueDialRequest(request *trackerpb.DialRequest) {
 	if len(s.outbox.GetDialRequests()) < trackerpb.MaxDialRequestCount {

@@ -87,6 +87,9 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 	server := transport.NewServer(config.Credentials, config.Logger)
 	tracker.Register(server)
 
+	stopRequests := ctx.Done()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return tracker.Run(ctx) })
 	group.Go(func() error { tracker.runFormationProbes(ctx); return nil })
@@ -98,6 +101,12 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 	}
 	config.Logger.Info("tracker started", "address", listener.Addr().String(), "dashboard_url", dashboardURL)
 	monitoring.NotifyStarted(config.Logger)
+	select {
+	case <-stopRequests:
+		tracker.group.HandOver(ctx)
+		cancel()
+	case <-ctx.Done():
+	}
 	return group.Wait()
 }
 

@@ -1,6 +1,8 @@
 package trackerclient
 
 import (
+	"cmp"
+
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -32,10 +34,10 @@ func (s *Session) takeDialRequests(first *trackerpb.DialRequest) []*trackerpb.Di
 	return requests
 }
 
-func (s *Session) deliverDialRequests(requests []*trackerpb.DialRequest) {
+func (s *Session) deliverDialRequests(trackerAddress string, requests []*trackerpb.DialRequest) {
 	for _, request := range requests {
 		if s.config.OnDialRequest != nil {
-			s.config.OnDialRequest(request.GetPeer(), request.GetToken())
+			s.config.OnDialRequest(cmp.Or(request.GetPeer(), trackerAddress), request.GetToken())
 		}
 	}
 }

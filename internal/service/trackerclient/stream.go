@@ -260,7 +260,7 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 			return fmt.Errorf("merge membership: %w", err)
 		}
 	}
-	c.session.deliverDialRequests(message.GetDialRequests())
+	c.session.deliverDialRequests(c.address, message.GetDialRequests())
 	if assignments := message.GetAssignments(); assignments != nil {
 		c.setAssignments(assignments)
 	}

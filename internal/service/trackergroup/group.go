@@ -81,13 +81,15 @@ func describeError(err error) string { return fmt.Sprint(err) }
 
 // Group is the part of one process in the tracker group. It is safe for concurrent use.
 type Group struct {
-	config         Config
-	dialer         *transport.Dialer
-	processID      uint64
-	store          *store
-	imported       *Import // nil once the log holds it; owned by performWrites
-	view           atomic.Pointer[View]
-	controllerView atomic.Pointer[consensus.ControllerView]
+	config Config
+	// dialer connects directly, and nodeDialer also through dialBack.
+	dialer, nodeDialer *transport.Dialer
+	dialBack           *transport.DialBack
+	processID          uint64
+	store              *store
+	imported           *Import // nil once the log holds it; owned by performWrites
+	view               atomic.Pointer[View]
+	controllerView     atomic.Pointer[consensus.ControllerView]
 	// viewChanges wakes Run, which starts and stops the links.
 	viewChanges, recordCommits wakeup.Signal
 	writes                     chan *consensus.Write // has room for the one that the replica may start
@@ -136,7 +138,7 @@ func New(config Config) (*Group, error) {
 			replicaConfig.DiskState = consensuspb.DiskState_DISK_STATE_INTACT
 		}
 	}
-	g.replica = consensus.NewReplica(replicaConfig, time.Now())
+	g.nodeDialer, g.replica = g.dialer, consensus.NewReplica(replicaConfig, time.Now())
 	g.view.Store(g.buildView())
 	g.controllerView.Store(new(g.replica.GetControllerView()))
 	return g, nil
@@ -150,7 +152,9 @@ func (g *Group) verifyRecord(envelope []byte) (*record.Record, error) {
 func (g *Group) Close() { g.store.close() }
 
 // Register mounts the protocols between members. Members hold node credentials, so routes must admit those.
-func (g *Group) Register(server *transport.Server, routes *http.ServeMux) {
+// dialBack belongs to server. On an origin or a server it must run, and pass its requests to RequestDial too.
+func (g *Group) Register(server *transport.Server, routes *http.ServeMux, dialBack *transport.DialBack) {
+	g.dialBack, g.nodeDialer = dialBack, dialBack.NewDialer()
 	server.HandleStream(messageProtocol, g.receiveMessages)
 	routes.Handle("POST "+trackerpb.PathPoll, transport.NewHandler(maxPollSize, g.answerPoll))
 	routes.Handle("POST "+trackerpb.PathHistory, transport.NewHandler(maxPollSize, g.listHistory))
@@ -163,6 +167,9 @@ func (g *Group) ProbeAddress(ctx context.Context, request *trackerpb.ProbeReques
 	process := &trackerpb.Process{}
 	return process, g.dialer.Call(ctx, request.GetAddress(), trackerpb.PathProcess, &trackerpb.Empty{}, process, maxPollSize)
 }
+
+// GetDialer returns the Dialer for direct connections, which Run closes.
+func (g *Group) GetDialer() *transport.Dialer { return g.dialer }
 
 // GetProcessID returns a random value by which a client recognizes two addresses of one tracker.
 func (g *Group) GetProcessID() uint64 { return g.processID }
@@ -178,6 +185,7 @@ func (g *Group) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer g.Close()
 	defer g.dialer.Close()
+	defer g.nodeDialer.Close()
 	defer workers.Wait()
 	workers.Go(func() { g.performWrites(ctx) })
 	workers.Go(func() { g.storeRecords(ctx) })

@@ -44,6 +44,12 @@ type link struct {
 	messages     chan *consensuspb.Message
 	pollRequests wakeup.Signal
 	stop         context.CancelFunc
+	// Group.mutex guards the remaining fields. nodeName is empty for a tracker.
+	nodeName string
+	// dialToken, unless it is empty, waits for the next poll from the node.
+	dialToken string
+	// forwarder is the link to the tracker that passes on the polls and messages, or nil while they are direct.
+	forwarder *link
 }
 
 // updateLinks makes the links match the addresses that the replica polls, and reports whether it needs ticks.
@@ -65,6 +71,7 @@ func (g *Group) updateLinks(ctx context.Context, workers *sync.WaitGroup) (needs
 			g.links[address] = added
 			workers.Go(func() { g.runLink(linkContext, added) })
 		}
+		g.links[address].nodeName = g.replica.FindNodeName(address)
 	}
 	return len(addresses) > 0 || g.config.NodeName == "" || g.replica.HasLog() || g.replica.CheckDisk() != nil
 }
@@ -74,20 +81,20 @@ func (g *Group) runLink(ctx context.Context, member *link) {
 	for ctx.Err() == nil {
 		hostContext, cancel := context.WithCancel(ctx)
 		var workers sync.WaitGroup
-		for _, run := range []func(context.Context, *link){g.pollMember, g.copyHistory, g.sendMessages} {
+		for _, run := range []func(context.Context, *link){g.pollMember, g.copyHistory, g.sendMessages, g.restoreDirectPath} {
 			workers.Go(func() { run(hostContext, member) })
 		}
 		_ = g.dialer.WaitForMove(ctx, member.address, lookupInterval) // fails only with ctx
 		cancel()
 		workers.Wait()
-		g.dialer.GetHTTPClient().CloseIdleConnections()
+		g.selectDialer(member).GetHTTPClient().CloseIdleConnections()
 	}
 }
 
 func (g *Group) pollMember(ctx context.Context, member *link) {
 	var previous pollSummary
 	for changedAt := time.Now(); ctx.Err() == nil; {
-		summary, interval := g.pollOnce(ctx, member.address), ownPollInterval
+		summary, interval := g.pollOnce(ctx, member), ownPollInterval
 		if summary != previous {
 			previous, changedAt = summary, time.Now()
 		}
@@ -109,20 +116,24 @@ type pollSummary struct {
 	isSelf, isAvailable, isVoting, isSettled bool
 }
 
-func (g *Group) pollOnce(ctx context.Context, address string) (summary pollSummary) {
-	nodeAddress, polledAt := g.config.GetNodeAddress(), time.Now()
+func (g *Group) pollOnce(ctx context.Context, member *link) (summary pollSummary) {
+	address, nodeAddress, polledAt := member.address, g.config.GetNodeAddress(), time.Now()
 	g.mutex.Lock()
-	request, status, timeout := g.replica.NewPollRequest(time.Now(), address, nodeAddress), &consensuspb.Status{}, callTimeout
+	request, timeout, callee := g.replica.NewPollRequest(time.Now(), address, nodeAddress), callTimeout, member
+	if member.forwarder != nil {
+		callee, request.ForwardAddress = member.forwarder, address
+	}
 	if request.GetHeadPosition() != nil && g.replica.IsAnswering(address) {
 		timeout = recordCallTimeout
 	}
 	g.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if g.dialer.Call(ctx, address, trackerpb.PathPoll, request, status, maxPollSize) != nil {
-		status = nil
-	}
+	status, err := g.callPoll(ctx, callee, request)
 	g.applyInput(func(now time.Time) {
+		if err != nil {
+			g.switchPath(member)
+		}
 		g.replica.HandleStatus(now, address, polledAt, status)
 		summary = pollSummary{
 			status.GetIdentity().GetVoterId(), status.GetIdentity().GetClusterId(), status.GetOfferedGroupId(),
@@ -132,16 +143,37 @@ func (g *Group) pollOnce(ctx context.Context, address string) (summary pollSumma
 	return summary
 }
 
+// callPoll returns a nil status after an error.
+func (g *Group) callPoll(ctx context.Context, callee *link, request *consensuspb.PollRequest) (*consensuspb.Status, error) {
+	status := &consensuspb.Status{}
+	if err := g.selectDialer(callee).Call(ctx, callee.address, trackerpb.PathPoll, request, status, maxPollSize); err != nil {
+		return nil, err
+	}
+	if token := status.GetDialToken(); token != "" && g.config.NodeName != "" {
+		g.dialBack.QueueRequest(callee.address, token)
+	}
+	return status, nil
+}
+
 func (g *Group) answerPoll(ctx context.Context, request *consensuspb.PollRequest) (status *consensuspb.Status, _ error) {
 	if err := transport.CheckPeerIsNode(ctx); err != nil {
 		return nil, err
 	}
+	if request.GetForwardAddress() != "" {
+		return g.forwardPoll(ctx, request)
+	}
 	g.applyInput(func(now time.Time) {
 		status, g.isDormant = g.replica.HandlePoll(now, request), false
-		if caller := g.links[request.GetCallerAddress()]; caller == nil {
+		caller := g.links[request.GetCallerAddress()]
+		if caller == nil {
 			g.viewChanges.Notify()
-		} else if !g.replica.IsMemberToken(request.GetToken()) || !g.replica.IsAnswering(caller.address) {
+			return
+		}
+		if request.GetIsStopping() || !g.replica.IsMemberToken(request.GetToken()) || !g.replica.IsAnswering(caller.address) {
 			caller.pollRequests.Notify()
+		}
+		if caller.nodeName != "" && transport.GetPeer(ctx).CheckNodeName(caller.nodeName) == nil {
+			status.DialToken, caller.dialToken = caller.dialToken, ""
 		}
 	})
 	return status, nil
@@ -150,6 +182,9 @@ func (g *Group) answerPoll(ctx context.Context, request *consensuspb.PollRequest
 // enqueueMessage requires the mutex.
 func (g *Group) enqueueMessage(address string, message *consensuspb.Message) {
 	if member := g.links[address]; member != nil {
+		if member.forwarder != nil {
+			member, message.ForwardAddress = member.forwarder, address
+		}
 		select {
 		case member.messages <- message:
 		default:
@@ -175,7 +210,7 @@ func (g *Group) sendMessages(ctx context.Context, member *link) {
 func (g *Group) writeStream(ctx context.Context, member *link, message *consensuspb.Message) error {
 	dialContext, cancelDial := context.WithTimeout(ctx, callTimeout)
 	defer cancelDial()
-	conn, err := g.dialer.DialStream(dialContext, member.address, messageProtocol)
+	conn, err := g.selectDialer(member).DialStream(dialContext, member.address, messageProtocol)
 	if err != nil {
 		return err
 	}
@@ -215,7 +250,13 @@ func (g *Group) receiveMessages(ctx context.Context, conn *transport.Conn) {
 		if cancel(); err != nil {
 			return
 		}
-		g.applyInput(func(now time.Time) { g.replica.HandleMessage(now, message) })
+		g.applyInput(func(now time.Time) {
+			if address := message.GetForwardAddress(); address == "" {
+				g.replica.HandleMessage(now, message)
+			} else if message.ForwardAddress = ""; g.findForwardTarget(address) != nil {
+				g.enqueueMessage(address, message)
+			}
+		})
 	}
 }
 

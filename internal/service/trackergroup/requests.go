@@ -11,8 +11,12 @@ import (
 	"rackswarm/internal/format/trackerpb"
 )
 
-// resendInterval separates the repetitions of a proposal or a read, which Raft drops while it has no leader.
-const resendInterval = 250 * time.Millisecond
+const (
+	// resendInterval separates the repetitions of a proposal or a read, which Raft drops while it has no leader.
+	resendInterval = 250 * time.Millisecond
+	// handoverTimeout bounds the delay of a clean stop.
+	handoverTimeout = 5 * time.Second
+)
 
 // repeatUntil applies input every resendInterval, and after each change of the View, until isDone reports true. Both run with the mutex held.
 func (g *Group) repeatUntil(ctx context.Context, input func(now time.Time), isDone func() bool) error {
@@ -102,6 +106,16 @@ func (g *Group) CommitMembers(ctx context.Context, entries []*trackerpb.Member) 
 		entries = g.replica.ListMissingMembers(entries)
 		return len(entries) == 0
 	})
+}
+
+// HandOver prepares the group for the stop of this process, while Run continues; see consensus.Replica.StartHandover.
+func (g *Group) HandOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoverTimeout)
+	defer cancel()
+	g.applyInput(g.replica.StartHandover)
+	if g.repeatUntil(ctx, g.requestPolls, g.replica.IsHandedOver) != nil {
+		g.config.Logger.Warn("stopping before the tracker group has taken over", "timeout", handoverTimeout)
+	}
 }
 
 // ProposeControllerEntry is as in consensus.Replica.

@@ -605,7 +605,9 @@ type Identity struct {
 	// The highest term of the earlier IDs.
 	MaxTerm uint64 `protobuf:"varint,5,opt,name=max_term,json=maxTerm,proto3" json:"max_term,omitempty"`
 	// The last IDs that this disk has had since it was lost. It has acknowledged nothing under them, or else it would have a log.
-	EarlierIds    []uint64 `protobuf:"fixed64,6,rep,packed,name=earlier_ids,json=earlierIds,proto3" json:"earlier_ids,omitempty"`
+	EarlierIds []uint64 `protobuf:"fixed64,6,rep,packed,name=earlier_ids,json=earlierIds,proto3" json:"earlier_ids,omitempty"`
+	// Set in the identity that a voter takes when it retires, and in that of its custodian.
+	Retirement    *Retirement `protobuf:"bytes,7,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +684,66 @@ func (x *Identity) GetEarlierIds() []uint64 {
 	return nil
 }
 
+func (x *Identity) GetRetirement() *Retirement {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
+}
+
+// Retirement is the end of a voter ID at a clean stop. The custodian has every committed entry that the voter has acknowledged.
+type Retirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VoterId       uint64                 `protobuf:"fixed64,1,opt,name=voter_id,json=voterId,proto3" json:"voter_id,omitempty"`
+	CustodianId   uint64                 `protobuf:"fixed64,2,opt,name=custodian_id,json=custodianId,proto3" json:"custodian_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Retirement) GetVoterId() uint64 {
+	if x != nil {
+		return x.VoterId
+	}
+	return 0
+}
+
+func (x *Retirement) GetCustodianId() uint64 {
+	if x != nil {
+		return x.CustodianId
+	}
+	return 0
+}
+
 // PollRequest asks the process at a member's address for its Status.
 type PollRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -692,14 +754,18 @@ type PollRequest struct {
 	// The address that the caller has dialed, if it expects a tracker there.
 	TrackerAddress string `protobuf:"bytes,3,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
 	// Set for an awaited member: the position of the caller's head.
-	HeadPosition  *recordpb.Position `protobuf:"bytes,4,opt,name=head_position,json=headPosition,proto3" json:"head_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeadPosition *recordpb.Position `protobuf:"bytes,4,opt,name=head_position,json=headPosition,proto3" json:"head_position,omitempty"`
+	// The caller is about to stop.
+	IsStopping bool `protobuf:"varint,5,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// Set if the callee is to pass the request on to this member.
+	ForwardAddress string `protobuf:"bytes,6,opt,name=forward_address,json=forwardAddress,proto3" json:"forward_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +777,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +790,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PollRequest) GetToken() []byte {
@@ -755,6 +821,20 @@ func (x *PollRequest) GetHeadPosition() *recordpb.Position {
 	return nil
 }
 
+func (x *PollRequest) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+func (x *PollRequest) GetForwardAddress() string {
+	if x != nil {
+		return x.ForwardAddress
+	}
+	return ""
+}
+
 // Status describes one process.
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -769,9 +849,9 @@ type Status struct {
 	IsVoting bool `protobuf:"varint,6,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	// It is idle, has stored its identity, and would join the caller's cluster.
 	IsAvailable bool `protobuf:"varint,7,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
-	// It has caught up with a leader since the process started.
-	HasBeenCurrent bool `protobuf:"varint,8,opt,name=has_been_current,json=hasBeenCurrent,proto3" json:"has_been_current,omitempty"`
-	HasDiskError   bool `protobuf:"varint,9,opt,name=has_disk_error,json=hasDiskError,proto3" json:"has_disk_error,omitempty"`
+	// Set without a leader: the members that have answered this process while it had one.
+	Contacted    []*Voter `protobuf:"bytes,25,rep,name=contacted,proto3" json:"contacted,omitempty"`
+	HasDiskError bool     `protobuf:"varint,9,opt,name=has_disk_error,json=hasDiskError,proto3" json:"has_disk_error,omitempty"`
 	// It leads, and has no change of members to make.
 	IsSettled bool `protobuf:"varint,10,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	// It can post events to a webhook.
@@ -795,14 +875,16 @@ type Status struct {
 	// It leads, and every voter has known the present members for so long that it has stored them.
 	HasStableMembers bool `protobuf:"varint,23,opt,name=has_stable_members,json=hasStableMembers,proto3" json:"has_stable_members,omitempty"`
 	// Set with has_compared_head: the members of every set in its log that may be in effect.
-	Members       []*Voter `protobuf:"bytes,24,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Voter `protobuf:"bytes,24,rep,name=members,proto3" json:"members,omitempty"`
+	// Set if it cannot dial the caller: the token with which the caller is to dial back.
+	DialToken     string `protobuf:"bytes,26,opt,name=dial_token,json=dialToken,proto3" json:"dial_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +896,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +909,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Status) GetTokenDigest() []byte {
@@ -879,11 +961,11 @@ func (x *Status) GetIsAvailable() bool {
 	return false
 }
 
-func (x *Status) GetHasBeenCurrent() bool {
+func (x *Status) GetContacted() []*Voter {
 	if x != nil {
-		return x.HasBeenCurrent
+		return x.Contacted
 	}
-	return false
+	return nil
 }
 
 func (x *Status) GetHasDiskError() bool {
@@ -998,6 +1080,13 @@ func (x *Status) GetMembers() []*Voter {
 	return nil
 }
 
+func (x *Status) GetDialToken() string {
+	if x != nil {
+		return x.DialToken
+	}
+	return ""
+}
+
 // Message carries one Raft message.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1005,14 +1094,16 @@ type Message struct {
 	Token     []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// An encoded raftpb.Message.
-	RaftMessage   []byte `protobuf:"bytes,3,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RaftMessage []byte `protobuf:"bytes,3,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	// As in PollRequest.
+	ForwardAddress string `protobuf:"bytes,4,opt,name=forward_address,json=forwardAddress,proto3" json:"forward_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1115,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1128,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Message) GetToken() []byte {
@@ -1061,6 +1152,13 @@ func (x *Message) GetRaftMessage() []byte {
 	return nil
 }
 
+func (x *Message) GetForwardAddress() string {
+	if x != nil {
+		return x.ForwardAddress
+	}
+	return ""
+}
+
 // NewestRequest asks a tracker or a node for its newest record.
 type NewestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1076,7 +1174,7 @@ type NewestRequest struct {
 
 func (x *NewestRequest) Reset() {
 	*x = NewestRequest{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1186,7 @@ func (x *NewestRequest) String() string {
 func (*NewestRequest) ProtoMessage() {}
 
 func (x *NewestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1199,7 @@ func (x *NewestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestRequest.ProtoReflect.Descriptor instead.
 func (*NewestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NewestRequest) GetIsConfirmed() bool {
@@ -1136,7 +1234,7 @@ type NewestResponse struct {
 
 func (x *NewestResponse) Reset() {
 	*x = NewestResponse{}
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1246,7 @@ func (x *NewestResponse) String() string {
 func (*NewestResponse) ProtoMessage() {}
 
 func (x *NewestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1259,7 @@ func (x *NewestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestResponse.ProtoReflect.Descriptor instead.
 func (*NewestResponse) Descriptor() ([]byte, []int) {
-	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NewestResponse) GetEnvelope() []byte {
@@ -1228,7 +1326,7 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xdd\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xa1\x02\n" +
 	"\bIdentity\x12\x19\n" +
 	"\bvoter_id\x18\x01 \x01(\x06R\avoterId\x12\x1d\n" +
 	"\n" +
@@ -1238,12 +1336,22 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"disk_state\x18\x04 \x01(\x0e2!.rackswarm.consensus.v1.DiskStateR\tdiskState\x12\x19\n" +
 	"\bmax_term\x18\x05 \x01(\x04R\amaxTerm\x12\x1f\n" +
 	"\vearlier_ids\x18\x06 \x03(\x06R\n" +
-	"earlierIds\"\xb7\x01\n" +
+	"earlierIds\x12B\n" +
+	"\n" +
+	"retirement\x18\a \x01(\v2\".rackswarm.consensus.v1.RetirementR\n" +
+	"retirement\"J\n" +
+	"\n" +
+	"Retirement\x12\x19\n" +
+	"\bvoter_id\x18\x01 \x01(\x06R\avoterId\x12!\n" +
+	"\fcustodian_id\x18\x02 \x01(\x06R\vcustodianId\"\x81\x02\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
 	"\x0ecaller_address\x18\x02 \x01(\tR\rcallerAddress\x12'\n" +
 	"\x0ftracker_address\x18\x03 \x01(\tR\x0etrackerAddress\x12B\n" +
-	"\rhead_position\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\fheadPosition\"\xcf\a\n" +
+	"\rhead_position\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\fheadPosition\x12\x1f\n" +
+	"\vis_stopping\x18\x05 \x01(\bR\n" +
+	"isStopping\x12'\n" +
+	"\x0fforward_address\x18\x06 \x01(\tR\x0eforwardAddress\"\x87\b\n" +
 	"\x06Status\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12<\n" +
@@ -1252,8 +1360,8 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"has_leader\x18\x04 \x01(\bR\thasLeader\x12\x1b\n" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12\x1b\n" +
 	"\tis_voting\x18\x06 \x01(\bR\bisVoting\x12!\n" +
-	"\fis_available\x18\a \x01(\bR\visAvailable\x12(\n" +
-	"\x10has_been_current\x18\b \x01(\bR\x0ehasBeenCurrent\x12$\n" +
+	"\fis_available\x18\a \x01(\bR\visAvailable\x12;\n" +
+	"\tcontacted\x18\x19 \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\tcontacted\x12$\n" +
 	"\x0ehas_disk_error\x18\t \x01(\bR\fhasDiskError\x12\x1d\n" +
 	"\n" +
 	"is_settled\x18\n" +
@@ -1274,12 +1382,15 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rlast_envelope\x18\x15 \x01(\fR\flastEnvelope\x12*\n" +
 	"\x11has_compared_head\x18\x16 \x01(\bR\x0fhasComparedHead\x12,\n" +
 	"\x12has_stable_members\x18\x17 \x01(\bR\x10hasStableMembers\x127\n" +
-	"\amembers\x18\x18 \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\amembers\"a\n" +
+	"\amembers\x18\x18 \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\amembers\x12\x1d\n" +
+	"\n" +
+	"dial_token\x18\x1a \x01(\tR\tdialTokenJ\x04\b\b\x10\t\"\x8a\x01\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12!\n" +
-	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\"t\n" +
+	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\x12'\n" +
+	"\x0fforward_address\x18\x04 \x01(\tR\x0eforwardAddress\"t\n" +
 	"\rNewestRequest\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x1f\n" +
 	"\vrelay_limit\x18\x02 \x01(\rR\n" +
@@ -1307,7 +1418,7 @@ func file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP() []by
 }
 
 var file_internal_core_consensus_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_core_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_core_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(DiskState)(0),                       // 0: rackswarm.consensus.v1.DiskState
 	(*Voter)(nil),                        // 1: rackswarm.consensus.v1.Voter
@@ -1318,15 +1429,16 @@ var file_internal_core_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Snapshot)(nil),                     // 6: rackswarm.consensus.v1.Snapshot
 	(*Backup)(nil),                       // 7: rackswarm.consensus.v1.Backup
 	(*Identity)(nil),                     // 8: rackswarm.consensus.v1.Identity
-	(*PollRequest)(nil),                  // 9: rackswarm.consensus.v1.PollRequest
-	(*Status)(nil),                       // 10: rackswarm.consensus.v1.Status
-	(*Message)(nil),                      // 11: rackswarm.consensus.v1.Message
-	(*NewestRequest)(nil),                // 12: rackswarm.consensus.v1.NewestRequest
-	(*NewestResponse)(nil),               // 13: rackswarm.consensus.v1.NewestResponse
-	(*trackerpb.ControllerEntry)(nil),    // 14: rackswarm.tracker.v1.ControllerEntry
-	(*trackerpb.Membership)(nil),         // 15: rackswarm.tracker.v1.Membership
-	(*trackerpb.ControllerSnapshot)(nil), // 16: rackswarm.tracker.v1.ControllerSnapshot
-	(*recordpb.Position)(nil),            // 17: rackswarm.record.v1.Position
+	(*Retirement)(nil),                   // 9: rackswarm.consensus.v1.Retirement
+	(*PollRequest)(nil),                  // 10: rackswarm.consensus.v1.PollRequest
+	(*Status)(nil),                       // 11: rackswarm.consensus.v1.Status
+	(*Message)(nil),                      // 12: rackswarm.consensus.v1.Message
+	(*NewestRequest)(nil),                // 13: rackswarm.consensus.v1.NewestRequest
+	(*NewestResponse)(nil),               // 14: rackswarm.consensus.v1.NewestResponse
+	(*trackerpb.ControllerEntry)(nil),    // 15: rackswarm.tracker.v1.ControllerEntry
+	(*trackerpb.Membership)(nil),         // 16: rackswarm.tracker.v1.Membership
+	(*trackerpb.ControllerSnapshot)(nil), // 17: rackswarm.tracker.v1.ControllerSnapshot
+	(*recordpb.Position)(nil),            // 18: rackswarm.record.v1.Position
 }
 var file_internal_core_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.consensus.v1.VoterSet.voters:type_name -> rackswarm.consensus.v1.Voter
@@ -1335,24 +1447,26 @@ var file_internal_core_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 3: rackswarm.consensus.v1.Configuration.awaited:type_name -> rackswarm.consensus.v1.Voter
 	4,  // 4: rackswarm.consensus.v1.Configuration.examined:type_name -> rackswarm.consensus.v1.LogEnd
 	1,  // 5: rackswarm.consensus.v1.Entry.returned:type_name -> rackswarm.consensus.v1.Voter
-	14, // 6: rackswarm.consensus.v1.Entry.controller:type_name -> rackswarm.tracker.v1.ControllerEntry
-	15, // 7: rackswarm.consensus.v1.Entry.membership:type_name -> rackswarm.tracker.v1.Membership
+	15, // 6: rackswarm.consensus.v1.Entry.controller:type_name -> rackswarm.tracker.v1.ControllerEntry
+	16, // 7: rackswarm.consensus.v1.Entry.membership:type_name -> rackswarm.tracker.v1.Membership
 	4,  // 8: rackswarm.consensus.v1.Entry.examined:type_name -> rackswarm.consensus.v1.LogEnd
 	1,  // 9: rackswarm.consensus.v1.Entry.awaited:type_name -> rackswarm.consensus.v1.Voter
 	3,  // 10: rackswarm.consensus.v1.Snapshot.configuration:type_name -> rackswarm.consensus.v1.Configuration
-	16, // 11: rackswarm.consensus.v1.Snapshot.controller:type_name -> rackswarm.tracker.v1.ControllerSnapshot
-	15, // 12: rackswarm.consensus.v1.Snapshot.membership:type_name -> rackswarm.tracker.v1.Membership
+	17, // 11: rackswarm.consensus.v1.Snapshot.controller:type_name -> rackswarm.tracker.v1.ControllerSnapshot
+	16, // 12: rackswarm.consensus.v1.Snapshot.membership:type_name -> rackswarm.tracker.v1.Membership
 	0,  // 13: rackswarm.consensus.v1.Identity.disk_state:type_name -> rackswarm.consensus.v1.DiskState
-	17, // 14: rackswarm.consensus.v1.PollRequest.head_position:type_name -> rackswarm.record.v1.Position
-	8,  // 15: rackswarm.consensus.v1.Status.identity:type_name -> rackswarm.consensus.v1.Identity
-	17, // 16: rackswarm.consensus.v1.Status.head_position:type_name -> rackswarm.record.v1.Position
-	3,  // 17: rackswarm.consensus.v1.Status.configuration:type_name -> rackswarm.consensus.v1.Configuration
-	1,  // 18: rackswarm.consensus.v1.Status.members:type_name -> rackswarm.consensus.v1.Voter
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 14: rackswarm.consensus.v1.Identity.retirement:type_name -> rackswarm.consensus.v1.Retirement
+	18, // 15: rackswarm.consensus.v1.PollRequest.head_position:type_name -> rackswarm.record.v1.Position
+	8,  // 16: rackswarm.consensus.v1.Status.identity:type_name -> rackswarm.consensus.v1.Identity
+	1,  // 17: rackswarm.consensus.v1.Status.contacted:type_name -> rackswarm.consensus.v1.Voter
+	18, // 18: rackswarm.consensus.v1.Status.head_position:type_name -> rackswarm.record.v1.Position
+	3,  // 19: rackswarm.consensus.v1.Status.configuration:type_name -> rackswarm.consensus.v1.Configuration
+	1,  // 20: rackswarm.consensus.v1.Status.members:type_name -> rackswarm.consensus.v1.Voter
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_consensus_consensuspb_consensus_proto_init() }
@@ -1366,7 +1480,7 @@ func file_internal_core_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_core_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

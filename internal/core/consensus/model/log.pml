@@ -1,5 +1,5 @@
 /* The protocol of package consensus: Raft with durable logs, voter IDs that end with a doubtful disk, joint changes of
-   members, the founding of a cluster, awaited members, and recovery. check.sh runs it with each mutation.
+   members, the founding of a cluster, awaited members, retirement, and recovery. check.sh runs it with each mutation.
 
    It asserts that
    - no confirmed command is lost, and no two histories are confirmed;
@@ -24,6 +24,9 @@
 #endif
 #ifndef MAX_FOUNDINGS
 #define MAX_FOUNDINGS 2
+#endif
+#ifndef MAX_RETIREMENTS
+#define MAX_RETIREMENTS 0
 #endif
 #ifndef MAX_COMMANDS
 #define MAX_COMMANDS 1
@@ -74,10 +77,11 @@ byte cluster[PROCESS_COUNT];          /* the one that the present ID has joined,
 bool is_leader[PROCESS_COUNT];
 /* The voters of each set that have stored the leader's whole log. They count even if the ID has ended since. */
 byte current_acknowledgements[PROCESS_COUNT], next_acknowledgements[PROCESS_COUNT];
+byte custody[PROCESS_COUNT];          /* the member that has retired in favor of the present ID */
 byte backup_owner = PROCESS_COUNT;    /* Until a late snapshot, each first member has one of the initial state. */
 byte stale, undetected;               /* the disks that have yet to catch up, and those among them that are not known as lost */
 byte confirmed, confirmed_group;
-byte fault_count, change_count, command_count, founding_count;
+byte fault_count, change_count, command_count, founding_count, retirement_count;
 hidden byte k, participant, argument, lost, unverified, intact, present, reliable_count, is_awaiting, is_refused;
 
 #define OWNS_LOG(i) (cluster[i] != 0 && cluster[i] == log[i].cluster)
@@ -133,6 +137,9 @@ inline update_disk_state(owner) {
 }
 inline become_idle(voter) {
   cluster[voter] = 0; step_down(voter);
+#ifndef CUSTODY_OUTLASTS_ID
+  custody[voter] = 0;
+#endif
   for (k : 0 .. BACKUP) { log[k].current.voting = log[k].current.voting & ~BIT(voter); log[k].next.voting = log[k].next.voting & ~BIT(voter) };
   skip /* A d_step must not end with a loop. */
 }
@@ -144,10 +151,15 @@ inline lose_disk(victim) {
 
 /* countEvidence and planFounding, for one set of voters. */
 inline check_evidence(set_members, set_issued, set_placeholders) {
-  present = participants & set_members; lost = 0; unverified = 0; intact = set_placeholders;
+  present = participants & set_members; lost = 0; unverified = 0;
+#ifdef TRUSTS_PLACEHOLDERS
+  intact = set_placeholders;
+#else
+  intact = 0;
+#endif
   for (k : 0 .. LAST) {
     if
-    :: HAS(present & ~set_placeholders, k) ->
+    :: HAS(present & ~intact, k) ->
        if
        :: disk[k] == INTACT && log[k].group == log[i].group -> intact = intact | BIT(k)
        :: disk[k] == UNVERIFIED && log[k].group == log[i].group || disk[k] == LOST && HAS(set_issued, k) -> unverified = unverified | BIT(k)
@@ -207,6 +219,7 @@ proctype run_set(byte i; byte participants) {
        check_evidence(log[i].current.members, log[i].current.issued, argument);
        check_evidence(log[i].next.members, log[i].next.issued, log[i].next.placeholders);
        check_evidence(log[i].earlier_members, 0, 0);
+       if :: participants == (BIT(i) | custody[i]) && log[i].phase == STABLE -> is_awaiting = false; is_refused = false :: else fi;
        if
        :: !is_refused ->
 #ifndef AWAITS_NOBODY
@@ -231,14 +244,26 @@ proctype run_pair(byte i; byte j) {
 #ifndef ACKNOWLEDGES_BEFORE_SYNC
        copy_log(i, j);
 #endif
+       custody[j] = (log[i].phase == STABLE && (custody[j] & log[i].current.voting) == 0 -> custody[j] : 0);
        cluster[j] = cluster[i]; term[j] = (term[j] > term[i] -> term[j] : term[i]); step_down(j); update_disk_state(j);
        if :: term[j] == term[i] -> acknowledge(i, j) :: else fi }
   /* A change of members admits the ID of j, in place of its earlier one or of another member. */
   :: d_step { IS_SETTLED(i) && change_count < MAX_CHANGES && !HAS(log[i].current.voting | log[i].awaited, j) ->
-       change_count++; become_idle(j);
+       change_count++; become_idle(j); custody[i] = 0;
        present = (HAS(log[i].current.members, j) -> log[i].current.members : (j == 3 -> SECOND_MEMBERS : FIRST_MEMBERS));
        set_voters(log[i].next, present, log[i].current.voting & present | BIT(j), log[i].current.issued & present | BIT(j), log[i].current.placeholders & present & ~BIT(j));
        log[i].phase = PROPOSED; append_entry(i) }
+  /* At a clean stop, j retires in favor of i: its leader, or a follower with its whole log. It ignores whether the third is absent. */
+  :: d_step { retirement_count < MAX_RETIREMENTS && OWNS_LOG(i) && OWNS_LOG(j) && FOLLOWS(j) && log[j].is_established && log[j].phase == STABLE && log[j].awaited == 0 &&
+#ifndef RETIRES_TO_ANY_FOLLOWER
+       (is_leader[i] || is_leader[j] && HAS(current_acknowledgements[j], i)) &&
+#endif
+       HAS(log[j].current.voting, i) ->
+       retirement_count++; become_idle(j); custody[i] = BIT(j);
+#ifndef RETIRES_AS_INTACT
+       disk[j] = UNVERIFIED
+#endif
+     }
   /* An awaited member returns, with any command that the log lacks. */
   :: d_step { IS_SETTLED(i) && HAS(log[i].awaited, j) &&
 #ifndef IGNORES_RETURNED_TERM
@@ -306,6 +331,10 @@ init {
       set_voters(log[i].current, FIRST_MEMBERS, FIRST_MEMBERS, FIRST_MEMBERS, 0);
       log[i].cluster = 1; log[i].is_established = true; cluster[i] = 1; disk[i] = INTACT
     };
+#ifdef HAS_PLACEHOLDER /* The third member was absent when the cluster was founded. */
+    for (i : 0 .. 2) { set_voters(log[i].current, FIRST_MEMBERS, 3, 3, 4) };
+    cluster[2] = 0;
+#endif
     copy_log(0, BACKUP);
     for (i : 0 .. 2) { term[i] = 1 };
     append_entry(0);
