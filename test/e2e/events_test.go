@@ -123,6 +123,16 @@ func TestEventsListRolloutsAndTheGapAfterTheLossOfEveryLog(t *testing.T) {
 	fleet.MustRun("trackers", "recover")
 	require.Subset(t, listEventIDs(fleet.waitForEvent("publish v1")), []string{first[1].ID, second[0].ID})
 	fleet.waitForEvent("gap")
+
+	// A reader may have stopped at any event. It gets no earlier one again, or learns that its own is lost.
+	fleet.MustRun("publish", WriteRelease(t, 3, smallSize), "--name", "v3", "--wait")
+	resumed := summarizeEvents(fleet.waitForEvent("rollout_succeeded v3", "--after", second[0].ID))
+	require.NotContains(t, resumed, "rollout_started v1")
+	require.NotContains(t, resumed, "rollout_started v2")
+	require.Subset(t, resumed, []string{"gap", "recover-group"})
+	for _, lost := range slices.Concat(first[2:], second[1:]) {
+		fleet.Run("events", "--after", lost.ID).RequireFailure(t, 1, "a recovery has lost it")
+	}
 }
 
 func TestChangeOfVotersHasOneEvent(t *testing.T) {

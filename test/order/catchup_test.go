@@ -42,17 +42,20 @@ func TestFollowerWithAHungDiskConfirmsNoCatchUp(t *testing.T) {
 	thaw()
 
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(e2e.DefaultTimeout)))
-	var envelope []byte
+	var confirmed *record.Record
 	for message := (&trackerpb.TrackerMessage{}); !message.GetSettings().GetIsCaughtUp(); {
 		message = &trackerpb.TrackerMessage{}
 		require.NoError(t, conn.ReadMessage(message, trackerpb.MaxMessageSize))
 		require.NoError(t, conn.WriteMessage(&trackerpb.NodeMessage{}))
+		encoded := message.GetRecordPatch()
 		if compressed := message.GetCompressedEnvelope(); compressed != nil {
-			envelope, err = trackerpb.DecompressEnvelope(compressed, envelope)
+			encoded, err = trackerpb.DecompressEnvelope(compressed)
+			require.NoError(t, err)
+		}
+		if encoded != nil {
+			confirmed, err = record.NewVerifier(trusted).Verify(encoded, confirmed)
 			require.NoError(t, err)
 		}
 	}
-	confirmed, err := record.Verify(trusted, envelope)
-	require.NoError(t, err)
 	require.Equal(t, record.ActionPause, confirmed.State.Action)
 }

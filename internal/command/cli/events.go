@@ -22,7 +22,7 @@ type eventsCommand struct {
 	After  *string  `help:"Start after the event with this ID." placeholder:"ID"`
 	Since  duration `help:"Start with the events recorded within this time, such as 24h. Default: every retained event." placeholder:"DURATION"`
 
-	isPrinted map[string]bool // by event ID; the result of readPrintedIDs
+	isPrinted map[string]bool // the result of readPrintedIDs
 }
 
 // followsEvents reports whether args, which the parser has refused with parseErr, select a stream of events. That has no result document.
@@ -40,7 +40,7 @@ func (c *eventsCommand) Run(ctx context.Context, environment *environment) error
 		output = environment.takeJSONOutput()
 		encoder := json.NewEncoder(lineWriter{output})
 		printEvent = func(event *events.Event) error {
-			if c.isPrinted[event.ID] {
+			if c.hasPrinted(event.ID) {
 				return nil
 			}
 			return encoder.Encode(event)
@@ -48,7 +48,7 @@ func (c *eventsCommand) Run(ctx context.Context, environment *environment) error
 		if c.getAfter() != "" {
 			var err error
 			if c.isPrinted, err = readPrintedIDs(output); err != nil {
-				environment.warnf("cannot read the output file, so events may be repeated or omitted if the trackers have lost their disks: %v", err)
+				environment.warnf("cannot read the output file, so the command fails if a recovery has lost the event of --after: %v", err)
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (c *eventsCommand) findAfter(retained []*events.Event) (index int) {
 
 // findResumeIndex is findAfter, but if the trackers have lost that event of the output file, it returns the last other one of that file.
 func (c *eventsCommand) findResumeIndex(retained []*events.Event) (index int) {
-	if index = c.findAfter(retained); index >= 0 || !c.isPrinted[c.getAfter()] {
+	if index = c.findAfter(retained); index >= 0 || !c.hasPrinted(c.getAfter()) {
 		return index
 	}
 	for index, event := range slices.Backward(retained) {
@@ -125,6 +125,8 @@ func (c *eventsCommand) findResumeIndex(retained []*events.Event) (index int) {
 	}
 	return -1
 }
+
+func (c *eventsCommand) hasPrinted(id string) bool { return c.isPrinted[events.GetSubject(id)] }
 
 // getAfter returns "" without --after.
 func (c *eventsCommand) getAfter() string {
@@ -139,9 +141,9 @@ func (c *eventsCommand) skipEarlierEvents(retained []*events.Event) ([]*events.E
 	if c.getAfter() != "" {
 		index := c.findResumeIndex(retained)
 		if index < 0 {
-			return nil, fmt.Errorf("--after %q: no tracker that answered has this event; if it has expired, later ones may have too, so omit --after", *c.After)
+			return nil, fmt.Errorf("--after %q: no tracker that answered has this event; if it has expired, or a recovery has lost it, later ones may be missing too, so omit --after", *c.After)
 		}
-		retained = append(listUnprintedEvents(retained[:index+1], c.isPrinted), retained[index+1:]...)
+		retained = retained[index+1:]
 	}
 	return slices.DeleteFunc(retained, func(event *events.Event) bool {
 		return c.Since > 0 && time.Since(event.RecordedAt) > time.Duration(c.Since)

@@ -7,18 +7,16 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"rackswarm/internal/core/events"
 )
 
-// Trackers that have lost their disks record the same events in another order. So the ID
-// of --after does not separate the printed events from the others, and only the follower's file does.
+// A recovery may have lost the event of --after. The follower's file then shows where to resume.
 
 // maxResumedBytes limits how much of the end of its file a follower reads. That is several times a tracker's log.
 const maxResumedBytes = 256 << 20
 
-// readPrintedIDs returns the IDs of the events at the end of output, or nil unless that is a regular file with content.
+// readPrintedIDs returns the IDs and the subjects of the events at the end of output, or nil unless that is a regular file with content.
 func readPrintedIDs(output io.Writer) (isPrinted map[string]bool, err error) {
 	appended, hasDescriptor := output.(*os.File)
 	_, size, isFile := statRegularFile(output)
@@ -41,21 +39,7 @@ func readPrintedIDs(output io.Writer) (isPrinted map[string]bool, err error) {
 		}
 		var event struct{ ID string }
 		if json.Unmarshal(line, &event) == nil {
-			isPrinted[event.ID] = true
+			isPrinted[event.ID], isPrinted[events.GetSubject(event.ID)] = true, true
 		}
 	}
-}
-
-// listUnprintedEvents returns those of earlier that follow a printed one, and are not printed. earlier are the retained events up to that of --after.
-func listUnprintedEvents(earlier []*events.Event, isPrinted map[string]bool) (unprinted []*events.Event) {
-	firstIndex := slices.IndexFunc(earlier, func(event *events.Event) bool { return isPrinted[event.ID] })
-	for index := firstIndex; firstIndex >= 0 && index < len(earlier); index++ {
-		event := earlier[index]
-		// The follower has already checked the predecessors of a printed event, when the trackers may still have had them.
-		isCheckedGap := index+1 < len(earlier) && event.IsGapBefore(earlier[index+1]) && isPrinted[earlier[index+1].ID]
-		if !isPrinted[event.ID] && !isCheckedGap {
-			unprinted = append(unprinted, event)
-		}
-	}
-	return unprinted
 }

@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/events"
-	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestUsageErrorOfAnEventFollowerPrintsNoDocument(t *testing.T) {
@@ -28,50 +26,6 @@ func TestUsageErrorOfAnEventFollowerPrintsNoDocument(t *testing.T) {
 	require.Empty(t, runEvents("--config", configPath))
 	t.Setenv("RACKSWARM_FOLLOW", "true")
 	require.Empty(t, runEvents())
-}
-
-func TestFollowerThatResumesIntoAPipeSkipsARolloutEventThatIsDerivedAgain(t *testing.T) {
-	t.Parallel()
-	publishPosition := record.Position{Generation: 1, Sequence: 1}
-	// The follower has printed "started" before "limit". An emptied tracker records them in this order.
-	remaining, err := (&eventsCommand{After: new("limit")}).skipEarlierEvents([]*events.Event{
-		{ID: "publish", Type: events.TypeCommand, Position: publishPosition},
-		{ID: "limit", Type: events.TypeCommand, Position: record.Position{Generation: 1, Sequence: 2}},
-		{ID: "started", Type: events.TypeRolloutStarted, Position: publishPosition},
-	})
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "without its earlier output, --after repeats the rollout events that an emptied tracker derives again", len(remaining) > 0)
-}
-
-func TestFollowerThatResumesIntoAPipeOmitsNoRestoredCommand(t *testing.T) {
-	t.Parallel()
-	// The follower has stopped before "limit".
-	remaining, err := (&eventsCommand{After: new("started")}).skipEarlierEvents([]*events.Event{
-		{ID: "publish", Type: events.TypeCommand}, {ID: "limit", Type: events.TypeCommand}, {ID: "gap-rollouts-limit", Type: events.TypeGap}, {ID: "started", Type: events.TypeRolloutStarted},
-	})
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "without its earlier output, --after omits a command that an emptied tracker restores before that event", len(remaining) == 0)
-}
-
-func TestResumedFollowerAddsOnlyTheEventsAfterTheStartOfItsFile(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "audit.jsonl")
-	require.NoError(t, os.WriteFile(path, []byte(`{"id":"publish"}`+"\nnot JSON\n"+`{"id":"started"}`+"\n"+`{"id":"succeeded"}`+"\n"), 0o600))
-	auditFile, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	require.NoError(t, err)
-	defer auditFile.Close()
-	resumed := &eventsCommand{After: new("succeeded")}
-	resumed.isPrinted, err = readPrintedIDs(auditFile)
-	require.NoError(t, err)
-	listEvents := func(ids ...string) (listed []*events.Event) {
-		for _, id := range ids {
-			listed = append(listed, &events.Event{ID: id})
-		}
-		return listed
-	}
-	actual, err := resumed.skipEarlierEvents(listEvents("rotated", "publish", "gap-limit", "limit", "gap-rollouts-limit", "gap-started", "started", "succeeded", "pause"))
-	require.NoError(t, err)
-	require.Equal(t, listEvents("gap-limit", "limit", "gap-rollouts-limit", "pause"), actual)
 }
 
 func TestFollowerOmitsOnlyExpiredEventsOfAReturningTracker(t *testing.T) {

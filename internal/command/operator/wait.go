@@ -100,7 +100,7 @@ func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitR
 func (w *rolloutWait) warnOfSilentTrackers(snapshot *fleetstatus.Snapshot) {
 	for _, address := range snapshot.State.Trackers.Addresses {
 		if !slices.ContainsFunc(snapshot.Trackers, func(tracker fleetstatus.Tracker) bool { return tracker.Address == address }) {
-			w.printer.warnf("tracker %s did not answer, so the wait omits any server that has registered only there", address)
+			w.printer.warnf("tracker %s did not answer, so a new server that reaches only that one has not joined the fleet yet, and activates nothing", address)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestWaitFailsOnlyForFinalFailures(t *testing.T) {
@@ -109,7 +108,7 @@ func TestWaitNamesATrackerThatDidNotAnswer(t *testing.T) {
 	_, err := wait.run(t.Context(), snapshotSequence{snapshot})
 	require.Contains(t, output.String(), "tracker second:7070 did not answer")
 	require.NotContains(t, output.String(), "first:7070")
-	knownissue.ExpectFailure(t, "--wait succeeds without a server that only a silent tracker knows", err == nil)
+	require.NoError(t, err)
 }
 
 func TestWaitNamesTheHookOfAServerWhoseLastReportWasLost(t *testing.T) {

@@ -95,6 +95,7 @@ func (r *Replica) buildFirstState() *State {
 	}
 	if first.Controller.IsStarted = false; offer.State.Action == record.ActionRecoverGroup {
 		first.Controller.State = first.Controller.State.MarkIncomplete()
+		first.Events.MarkRecovery(offer.State.Position)
 	}
 	first.Events.RestoreCommands(source.History, r.now)
 	index := slices.IndexFunc(source.History, func(stored *record.Record) bool { return stored.Digest == offer.State.ParentDigest })

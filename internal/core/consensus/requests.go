@@ -76,6 +76,14 @@ func (r *Replica) ProposeDelivery(now time.Time, eventID string) {
 	}
 }
 
+// ProposeAlias tries once to commit that this tracker has been called at address.
+func (r *Replica) ProposeAlias(now time.Time, address string) {
+	if r.now = now; r.CheckWritable() == nil && !slices.Contains(r.log.state.Aliases, address) && now.Sub(r.aliasProposedAt) >= TickInterval {
+		r.aliasProposedAt = now
+		r.proposeEntry(&consensuspb.Entry{Alias: address})
+	}
+}
+
 // SetWebhook sets that field of this member's status.
 func (r *Replica) SetWebhook(hasWebhook bool) { r.hasWebhook = hasWebhook }
 

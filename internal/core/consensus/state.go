@@ -16,6 +16,8 @@ import (
 	"rackswarm/internal/format/record"
 )
 
+const maxAliasCount = 256
+
 // VerifyFunc checks the signature of an envelope. Its result must not depend on the time.
 type VerifyFunc func(envelope []byte) (*record.Record, error)
 
@@ -25,6 +27,8 @@ type State struct {
 	Controller rollout.Log
 	Members    *membership.Table
 	Events     *events.Log
+	// Aliases are the last maxAliasCount values of consensuspb.Entry.Alias. The slice is immutable.
+	Aliases []string
 
 	configuration *consensuspb.Configuration // immutable
 }
@@ -37,7 +41,7 @@ func NewState() *State {
 func (s *State) encode() []byte {
 	return mustMarshal(&consensuspb.Snapshot{
 		Configuration: s.configuration, Envelope: s.Head.GetEnvelope(), Controller: rollout.EncodeLog(s.Controller),
-		Membership: s.Members.ListChanges(0), Events: s.Events.Encode(),
+		Membership: s.Members.ListChanges(0), Events: s.Events.Encode(), Aliases: s.Aliases,
 	})
 }
 
@@ -46,7 +50,7 @@ func decodeState(encoded []byte, verify VerifyFunc) (*State, error) {
 	if err := proto.Unmarshal(encoded, &snapshot); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
 	}
-	decoded := &State{configuration: snapshot.GetConfiguration(), Controller: rollout.DecodeLog(snapshot.GetController()), Members: &membership.Table{}}
+	decoded := &State{configuration: snapshot.GetConfiguration(), Controller: rollout.DecodeLog(snapshot.GetController()), Members: &membership.Table{}, Aliases: snapshot.GetAliases()}
 	var headError, eventsError error
 	decoded.Head, headError = verify(snapshot.GetEnvelope())
 	decoded.Events, eventsError = events.DecodeLog(snapshot.GetEvents())
@@ -83,6 +87,9 @@ func (s *State) applyEntry(entry *consensuspb.Entry, verify VerifyFunc) {
 	}
 	if id := entry.GetDeliveredEventId(); id != "" {
 		s.Events.MarkDelivered(id)
+	}
+	if alias := entry.GetAlias(); alias != "" && !slices.Contains(s.Aliases, alias) {
+		s.Aliases = slices.Concat(s.Aliases[max(0, len(s.Aliases)+1-maxAliasCount):], []string{alias})
 	}
 	if returned := entry.GetReturned(); returned != nil && (len(entry.GetAdoptedRecord()) == 0 || s.Head != previous.Head) {
 		s.editConfiguration(func(next *consensuspb.Configuration) {

@@ -34,8 +34,8 @@ type voter struct {
 	leaderTerm   uint64
 	leaderSince  time.Time // zero unless it leads
 	// These are the times of its last proposals.
-	changedAt, adoptedAt, controllerProposedAt time.Time
-	proposedBaseVersion                        uint64
+	changedAt, adoptedAt, controllerProposedAt, aliasProposedAt time.Time
+	proposedBaseVersion                                         uint64
 	// stableSince is the last time at which the leader knew of a voter that might lack the present members.
 	stableSince time.Time
 	// reads are confirmed by the leader, and finish once their index is applied.

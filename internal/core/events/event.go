@@ -1,7 +1,6 @@
 // Package events derives the audit log of a fleet from its signed records and the states of its rollout controller.
 //
-// An Event.ID depends only on what has happened, so trackers that derive an event independently agree on it,
-// and logs merge as sets. No function performs I/O or reads a clock. docs/events.md describes the events.
+// An Event.ID depends only on what has happened, and on a recovery between a rollout's start and that event. No function performs I/O or reads a clock. docs/events.md describes the events.
 package events
 
 import (
@@ -62,6 +61,15 @@ type Event struct {
 	// Only the events of a rollout have these. StepNumber counts from 1.
 	StepNumber        int    `json:"step_number,omitempty"`
 	ControllerVersion uint64 `json:"controller_version,omitempty"`
+}
+
+// recoverySeparator precedes the part of an ID that names a recovery; see Log.RecordRollouts.
+const recoverySeparator = "_"
+
+// GetSubject returns the part of id that two events share if a recovery has lost one, and has recorded the other in its place.
+func GetSubject(id string) string {
+	subject, _, _ := strings.Cut(id, recoverySeparator)
+	return subject
 }
 
 // CompareEvents orders events by RecordedAt, and then by ID.

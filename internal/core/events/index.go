@@ -34,8 +34,8 @@ func NewIndex() *Index {
 	return &Index{ids: map[string]bool{}, commandSuffixes: map[string]bool{}, rollouts: map[rolloutKey]rolloutSummary{}}
 }
 
-// HasEvent reports whether the event with id has been added.
-func (x *Index) HasEvent(id string) bool { return x.ids[id] }
+// HasEvent reports whether an event with the subject of id has been added.
+func (x *Index) HasEvent(id string) bool { return x.ids[GetSubject(id)] }
 
 // IsEmpty reports whether no event has been added.
 func (x *Index) IsEmpty() bool { return x.newest == nil }
@@ -43,12 +43,12 @@ func (x *Index) IsEmpty() bool { return x.newest == nil }
 // GetOldest returns the first event by CompareEvents, or nil.
 func (x *Index) GetOldest() *Event { return x.oldest }
 
-// AddEvent does nothing if x has an event with the same ID.
+// AddEvent does nothing if x has an event with the same subject.
 func (x *Index) AddEvent(event *Event) (isNew bool) {
-	if x.ids[event.ID] {
+	if x.HasEvent(event.ID) {
 		return false
 	}
-	if x.ids[event.ID] = true; x.newest == nil || CompareEvents(event, x.newest) > 0 {
+	if x.ids[GetSubject(event.ID)] = true; x.newest == nil || CompareEvents(event, x.newest) > 0 {
 		x.newest = event
 	}
 	if x.oldest == nil || CompareEvents(event, x.oldest) < 0 {
@@ -102,14 +102,11 @@ func (x *Index) LinkEvent(event *Event, now time.Time) {
 // gapIDPrefix precedes the ID of an event in that of the result of FindGap.
 const gapIDPrefix = "gap-"
 
-// IsGapBefore reports whether e is the result of FindGap for next.
-func (e *Event) IsGapBefore(next *Event) bool { return e.ID == gapIDPrefix+next.ID }
-
 // FindGap returns the TypeGap that precedes event if x lacks one of its predecessors, or else nil.
 func (x *Index) FindGap(event *Event) *Event {
 	gap := &Event{ID: gapIDPrefix + event.ID, Type: TypeGap, RecordedAt: event.RecordedAt}
 	switch {
-	case event.PreviousID != "" && !x.ids[event.PreviousID]:
+	case event.PreviousID != "" && !x.HasEvent(event.PreviousID):
 		gap.Detail = "the events up to " + event.PreviousID + " have expired, or are lost"
 	case event.MissingCommand != "" && !x.commandSuffixes[event.MissingCommand]:
 		gap.Detail = "commands before record " + event.Position.String() + " are missing"
@@ -129,7 +126,7 @@ func (x *Index) MergeEvents(batch []*Event) (merged []*Event) {
 	for _, last := range batch {
 		// Two trackers may have recorded a predecessor at different times, so RecordedAt alone could sort it too late.
 		var chain []*Event
-		for event := pending[last.ID]; event != nil && !x.ids[event.ID]; event = pending[event.PreviousID] {
+		for event := pending[last.ID]; event != nil && !x.HasEvent(event.ID); event = pending[event.PreviousID] {
 			chain = append(chain, event)
 			delete(pending, event.ID)
 		}

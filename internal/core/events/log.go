@@ -31,6 +31,8 @@ type logHeader struct {
 	ExpiredCount    int             `json:"expired_count"`
 	DeliveredCount  int             `json:"delivered_count"`
 	ExpiredPosition record.Position `json:"expired_position"`
+	// RecoveryPosition is that of the last recovery. The events of earlier rollouts may have been lost.
+	RecoveryPosition record.Position `json:"recovery_position,omitzero"`
 	// ExpiredSummaries are the expired events on which the later ones of unfinished rollouts depend.
 	ExpiredSummaries []*Event `json:"expired_summaries"`
 }
@@ -112,6 +114,9 @@ func (l *Log) RestoreCommands(history []*record.Record, now time.Time) {
 	}
 }
 
+// MarkRecovery precedes the RecordCommand of the recovery at position.
+func (l *Log) MarkRecovery(position record.Position) { l.header.RecoveryPosition = position }
+
 // RolloutState is the state that implies the events of rollouts.
 type RolloutState struct {
 	Controller rollout.State
@@ -119,9 +124,26 @@ type RolloutState struct {
 }
 
 // RecordRollouts records the events that next implies. It omits those that previous has implied too, and that may have expired.
+//
+// A reader may have seen a lost event of a rollout that precedes a recovery, at another index. So such an event gets a
+// new ID, and the rollout's progress is recorded only if the log has its start, or a halt which shows that it is unfinished.
 func (l *Log) RecordRollouts(previous, next RolloutState, now time.Time) {
+	for _, event := range l.listNewRolloutEvents(previous, next) {
+		if recovery := l.header.RecoveryPosition; event.Position.Compare(recovery) < 0 {
+			summary := l.index.rollouts[rolloutKey{event.Channel, event.Position}]
+			isProgress := event.Type != TypeServerFailed && event.Type != TypeRolloutHalted
+			if isProgress && summary.start == nil && (summary.haltChange == nil || event.Type == TypeRolloutStarted) {
+				continue
+			}
+			event.ID += recoverySeparator + recovery.String()
+		}
+		l.recordEvents([]*Event{event}, now)
+	}
+}
+
+func (l *Log) listNewRolloutEvents(previous, next RolloutState) []*Event {
 	var previousIDs map[string]bool
-	l.recordEvents(slices.DeleteFunc(l.index.ListRolloutEvents(next.Controller, next.Signed), func(event *Event) bool {
+	return slices.DeleteFunc(l.index.ListRolloutEvents(next.Controller, next.Signed), func(event *Event) bool {
 		// No state implies a replacement whose result the index has had.
 		if l.index.HasEvent(event.ID) || event.Position.Compare(l.header.ExpiredPosition) > 0 || event.Type == TypeRolloutSuperseded {
 			return false
@@ -133,7 +155,7 @@ func (l *Log) RecordRollouts(previous, next RolloutState, now time.Time) {
 			}
 		}
 		return previousIDs[event.ID]
-	}), now)
+	})
 }
 
 func (l *Log) expireEvents() {

@@ -95,3 +95,27 @@ func FuzzDecodeLog(f *testing.F) {
 		}
 	})
 }
+
+func TestEventOfARolloutThatPrecedesARecoveryHasANewID(t *testing.T) {
+	position := record.Position{Generation: 1, Sequence: 1}
+	newState := func(result rollout.Result) RolloutState {
+		return RolloutState{
+			Signed:     record.State{Channels: map[string]record.Channel{"a": {Active: &record.Release{Name: "v1", Position: position}}}},
+			Controller: rollout.State{Channels: map[string]rollout.Channel{"a": {Rollouts: []*rollout.Rollout{{Position: position, Result: result}}}}},
+		}
+	}
+	running, succeeded, lost := newState(rollout.ResultNone), newState(rollout.ResultSucceeded), NewLog(record.Position{})
+	lost.RecordRollouts(RolloutState{}, running, time.Now())
+	backup, emptied := copyLog(t, lost), NewLog(record.Position{})
+	lost.RecordRollouts(running, succeeded, time.Now())
+	for epoch := range uint64(2) {
+		for _, recovered := range []*Log{backup, emptied} {
+			recovered.MarkRecovery(record.Position{Generation: 1, Epoch: 1 + epoch, Sequence: 1})
+			recovered.RecordRollouts(running, succeeded, time.Now())
+		}
+	}
+	require.Empty(t, readAllEvents(emptied))
+	expected, actual := readAllEvents(lost), readAllEvents(backup)
+	require.Equal(t, []string{expected[0].ID, expected[1].ID + "_1.1.1"}, []string{actual[0].ID, actual[1].ID})
+	require.Len(t, actual, 2)
+}

@@ -134,13 +134,13 @@ func (x *Index) listHaltChanges(snapshot *fleetstatus.Snapshot, key rolloutKey, 
 	case last.ControllerVersion >= snapshot.Controller.Version:
 		return nil
 	case !current.HasHalt() && last.Type == TypeRolloutHalted:
-		return []*Event{key.newEvent(TypeRolloutResumed, current.ReleaseName, "", last.ID)}
+		return []*Event{key.newEvent(TypeRolloutResumed, current.ReleaseName, "", GetSubject(last.ID))}
 	case current.IsHalted() && !strings.HasPrefix(last.Detail, scope):
 		names := fleetstatus.ListFailureNames(snapshot.Controller.ListFailures(snapshot.State, key.channelName, key.position))
 		if current.LacksHistory {
 			names = nil
 		}
-		return []*Event{key.newEvent(TypeRolloutHalted, current.ReleaseName, scope+fleetstatus.JoinNames(names, maxHaltNameCount), last.ID)}
+		return []*Event{key.newEvent(TypeRolloutHalted, current.ReleaseName, scope+fleetstatus.JoinNames(names, maxHaltNameCount), GetSubject(last.ID))}
 	default:
 		return nil
 	}

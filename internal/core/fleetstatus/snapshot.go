@@ -19,8 +19,6 @@ const AbsenceTimeout = 5 * time.Second
 // Snapshot is what one or more trackers know about the fleet at one moment: the
 // newest record, and the last report of each node. It is immutable.
 type Snapshot struct {
-	// SilentOutsiders are the trackers that a command lists, which are not members of the group and have timed out.
-	SilentOutsiders []string
 
 	// State omits the lapsed publications, and has the rollbacks that Controller has started. It is zero if the fleet has no record.
 	State record.State

@@ -48,9 +48,6 @@ func (s *Snapshot) ListWarnings(now time.Time) (warnings []Warning) {
 	for _, description := range s.Group.listAbsentMembers() {
 		texts[WarningTracker] = append(texts[WarningTracker], "tracker "+description)
 	}
-	for _, address := range s.SilentOutsiders {
-		texts[WarningStrayNode] = append(texts[WarningStrayNode], fmt.Sprintf("tracker %s is not a member of the group and has not answered, so it may belong to another fleet", address))
-	}
 	texts[WarningRack], texts[WarningLabelCase], texts[WarningCertificate] = s.listRackWarnings(), s.listLabelWarnings(), s.listCertificateWarnings(now)
 	texts[WarningLabelMismatch] = s.listMismatchWarnings()
 	for _, kind := range WarningKinds {

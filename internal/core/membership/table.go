@@ -37,6 +37,12 @@ const (
 	MaxEntryCount = MaxMemberCount + MaxTombstoneCount + shardCount*(maxShardTombstoneCount+1)
 	// MaxFieldSize limits a node name, site, rack or address, in bytes.
 	MaxFieldSize = 255
+
+	// lowBitCount bits of a generation follow its counter; see computeGeneration.
+	lowBitCount = 24
+	// tombstoneLead is how many changes of a name its removal supersedes, if a tracker makes them without that removal.
+	// Such a tracker may lack the node's revocation too, so only one that has the tombstone may add the name again.
+	tombstoneLead = 1 << 16
 )
 
 type entry struct {
@@ -199,6 +205,7 @@ func (t *Table) RemoveWithCause(name string, cause RemovalCause) error {
 	if tombstone.Generation = computeGeneration(current, tombstone); current.IsEphemeral() {
 		return cmp.Or(t.mergeEntry(tombstone), t.compactShard(name))
 	}
+	tombstone.Generation += tombstoneLead << lowBitCount
 	if len(t.tombstones) > 0 {
 		tombstone.Generation = max(tombstone.GetGeneration(), t.tombstones[len(t.tombstones)-1].GetGeneration()+1)
 	}
@@ -273,7 +280,6 @@ func compareEntries(a, b entry) int {
 // computeGeneration returns the generation with which next follows current, which may be nil. Trackers change one entry
 // concurrently, so its low bits depend on the fields that hashEntry omits. They also put a tombstone above any concurrent entry.
 func computeGeneration(current, next *trackerpb.Member) uint64 {
-	const lowBitCount = 24
 	lowBits := xxhash.Sum64(fmt.Appendf(nil, "%q\n%s\n%d\n%t\n%d\n%d", next.GetChannels(), next.GetLabels(), next.GetExpireAfterMilliseconds(),
 		next.GetHasDeparted(), next.GetDeparturePosition().GetNonce(), next.GetRemovalCause())) % (1 << (lowBitCount - 2))
 	if next.GetIsRemoved() {
@@ -283,8 +289,7 @@ func computeGeneration(current, next *trackerpb.Member) uint64 {
 }
 
 // hashEntry hashes a text form, because protobuf encodings are not canonical.
-// Valid fields contain no newline. It omits the channels and later fields, which the
-// generation covers, so that a node which does not know them computes the same digest.
+// Valid fields contain no newline. It omits the channels and later fields, which the generation covers.
 func hashEntry(member *trackerpb.Member) uint64 {
 	return xxhash.Sum64(fmt.Appendf(nil, "%s\n%s\n%s\n%s\n%t\n%d\n%t", member.GetName(), member.GetSite(), member.GetRack(),
 		member.GetAddress(), member.GetIsOrigin(), member.GetGeneration(), member.GetIsRemoved()))

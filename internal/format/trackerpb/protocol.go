@@ -136,11 +136,10 @@ func (x *Topology) ToSiteLinks() []topology.SiteLink {
 	return links
 }
 
-// CompressEnvelope compresses envelope with previous as the dictionary.
-// Consecutive records share most of their bytes.
-func CompressEnvelope(envelope, previous []byte) ([]byte, error) {
+// CompressEnvelope encodes the first record of a stream, for which the node has no base.
+func CompressEnvelope(envelope []byte) ([]byte, error) {
 	var compressed bytes.Buffer
-	writer, err := flate.NewWriterDict(&compressed, flate.DefaultCompression, previous)
+	writer, err := flate.NewWriter(&compressed, flate.DefaultCompression)
 	if err != nil {
 		return nil, fmt.Errorf("compress record: %w", err)
 	}
@@ -152,8 +151,8 @@ func CompressEnvelope(envelope, previous []byte) ([]byte, error) {
 }
 
 // DecompressEnvelope is the inverse of CompressEnvelope.
-func DecompressEnvelope(compressed, previous []byte) ([]byte, error) {
-	envelope, err := io.ReadAll(io.LimitReader(flate.NewReaderDict(bytes.NewReader(compressed), previous), record.MaxEnvelopeSize+1))
+func DecompressEnvelope(compressed []byte) ([]byte, error) {
+	envelope, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), record.MaxEnvelopeSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("decompress record: %w", err)
 	}

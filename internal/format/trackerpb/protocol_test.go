@@ -1,7 +1,6 @@
 package trackerpb
 
 import (
-	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,36 +9,24 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-func TestPreviousEnvelopeRemovesSharedBytes(t *testing.T) {
-	previous := make([]byte, 1000)
-	rand.Read(previous)
-	envelope := append([]byte("changed"), previous...)
-	compressed, err := CompressEnvelope(envelope, previous)
-	require.NoError(t, err)
-	require.Less(t, len(compressed), 50)
-	actual, err := DecompressEnvelope(compressed, previous)
-	require.NoError(t, err)
-	require.Equal(t, envelope, actual)
-}
-
 func TestDecompressEnvelopeRefusesOversizedOutput(t *testing.T) {
-	compressed, err := CompressEnvelope(make([]byte, record.MaxEnvelopeSize+1), nil)
+	compressed, err := CompressEnvelope(make([]byte, record.MaxEnvelopeSize+1))
 	require.NoError(t, err)
-	_, err = DecompressEnvelope(compressed, nil)
+	_, err = DecompressEnvelope(compressed)
 	require.ErrorContains(t, err, "exceeds the limit")
 }
 
 func FuzzEnvelopeCompression(f *testing.F) {
-	f.Add([]byte("second envelope"), []byte("first envelope"))
-	f.Fuzz(func(t *testing.T, envelope, previous []byte) {
-		decoded, _ := DecompressEnvelope(envelope, previous)
+	f.Add([]byte("envelope"))
+	f.Fuzz(func(t *testing.T, envelope []byte) {
+		decoded, _ := DecompressEnvelope(envelope)
 		require.LessOrEqual(t, len(decoded), record.MaxEnvelopeSize)
 		if len(envelope) > record.MaxEnvelopeSize {
 			return
 		}
-		compressed, err := CompressEnvelope(envelope, previous)
+		compressed, err := CompressEnvelope(envelope)
 		require.NoError(t, err)
-		actual, err := DecompressEnvelope(compressed, previous)
+		actual, err := DecompressEnvelope(compressed)
 		require.NoError(t, err)
 		require.Equal(t, string(envelope), string(actual))
 	})

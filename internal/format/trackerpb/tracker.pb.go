@@ -475,8 +475,6 @@ type Hello struct {
 	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
 	// Its --fleet flag, or empty.
 	PinnedFleetName string `protobuf:"bytes,40,opt,name=pinned_fleet_name,json=pinnedFleetName,proto3" json:"pinned_fleet_name,omitempty"`
-	// The node reads TrackerMessage.record_patch.
-	AcceptsPatches bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
 	// The node answers TrackerMessage.rereads.
 	AnswersRereads bool `protobuf:"varint,97,opt,name=answers_rereads,json=answersRereads,proto3" json:"answers_rereads,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -546,13 +544,6 @@ func (x *Hello) GetPinnedFleetName() string {
 		return x.PinnedFleetName
 	}
 	return ""
-}
-
-func (x *Hello) GetAcceptsPatches() bool {
-	if x != nil {
-		return x.AcceptsPatches
-	}
-	return false
 }
 
 func (x *Hello) GetAnswersRereads() bool {
@@ -1258,10 +1249,12 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 // Records is a list of signed records in ascending order.
 type Records struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Envelopes     [][]byte               `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Envelopes [][]byte               `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// Only from PathRecords: the other addresses at which present and former members of the group have been called.
+	TrackerAliases []string `protobuf:"bytes,2,rep,name=tracker_aliases,json=trackerAliases,proto3" json:"tracker_aliases,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Records) Reset() {
@@ -1297,6 +1290,13 @@ func (*Records) Descriptor() ([]byte, []int) {
 func (x *Records) GetEnvelopes() [][]byte {
 	if x != nil {
 		return x.Envelopes
+	}
+	return nil
+}
+
+func (x *Records) GetTrackerAliases() []string {
+	if x != nil {
+		return x.TrackerAliases
 	}
 	return nil
 }
@@ -1717,7 +1717,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12\x17\n" +
-	"\ahas_log\x18\x1f \x01(\bR\x06hasLog\"\xca\x02\n" +
+	"\ahas_log\x18\x1f \x01(\bR\x06hasLog\"\xa7\x02\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1725,8 +1725,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0ftracker_address\x18\x04 \x01(\tR\x0etrackerAddress\x121\n" +
 	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\x12*\n" +
 	"\x11pinned_fleet_name\x18( \x01(\tR\x0fpinnedFleetName\x12'\n" +
-	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12'\n" +
-	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\bF\x10G\"\x88\x06\n" +
+	"\x0fanswers_rereads\x18a \x01(\bR\x0eanswersRereadsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b<\x10=J\x04\bF\x10G\"\x88\x06\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1785,9 +1784,10 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tis_intact\x18\x02 \x01(\bR\bisIntact\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"\a\n" +
-	"\x05Empty\"'\n" +
+	"\x05Empty\"P\n" +
 	"\aRecords\x12\x1c\n" +
-	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"|\n" +
+	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\x12'\n" +
+	"\x0ftracker_aliases\x18\x02 \x03(\tR\x0etrackerAliases\"|\n" +
 	"\x0eHistoryRequest\x123\n" +
 	"\x05after\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x05after\x125\n" +
 	"\x06before\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x06before\"G\n" +

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -83,7 +84,9 @@ func (t *Tracker) listEnvelopes(_ context.Context, request *trackerpb.HistoryReq
 	history := slices.DeleteFunc(slices.Clone(t.ledger.ListEntries()), func(stored *record.Entry) bool {
 		return request.GetBefore() != nil && stored.Position.Compare(record.DecodePosition(request.GetBefore())) >= 0
 	})
-	return trackerpb.NewRecords(history, record.DecodePosition(request.GetAfter())), nil
+	records := trackerpb.NewRecords(history, record.DecodePosition(request.GetAfter()))
+	t.group.ReadState(func(state *consensus.State) { records.TrackerAliases = state.Aliases })
+	return records, nil
 }
 
 // removeNodes answers once the tombstones are durable.

@@ -178,9 +178,6 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 		}
 		return &trackerpb.SubmitResponse{IsCommitted: true}, nil
 	case outcome == consensus.OutcomeRejected && t.group.GetView().WriteError == nil: // otherwise its history may not be the group's
-		if len(request.GetParentEnvelope()) > 0 {
-			parent = nil // The caller may not read patches.
-		}
 		return &trackerpb.SubmitResponse{NewestEnvelope: t.ledger.GetNewest().EncodePatch(parent)}, nil
 	default:
 		return nil, t.newGroupError()

@@ -46,7 +46,6 @@ type fakeNode struct {
 	session            *session
 	isClosed           bool // by the tracker
 	settings           *trackerpb.Settings
-	envelope           []byte
 	receivedPosition   record.Position
 	receivedEntryCount int
 	uploadCount        int
@@ -108,7 +107,7 @@ func (f *fixture) connect(nodes ...*fakeNode) {
 	for _, peer := range nodes {
 		opened, err := f.handleHello(peer.identity, peer.buildHello(), func() { peer.isClosed = true }, time.Now())
 		require.NoError(f.t, err)
-		peer.session, peer.isClosed, peer.envelope, peer.receivedEntryCount, peer.uploadCount = opened, false, nil, 0, 0
+		peer.session, peer.isClosed, peer.receivedEntryCount, peer.uploadCount = opened, false, 0, 0
 		f.peers = append(f.peers, peer)
 	}
 }
@@ -139,10 +138,13 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 	require.NoError(f.t, err)
 	require.NoError(f.t, peer.table.Merge(entries))
 	peer.receivedEntryCount += len(entries.GetMembers())
+	encoded := message.GetRecordPatch()
 	if compressed := message.GetCompressedEnvelope(); compressed != nil {
-		peer.envelope, err = trackerpb.DecompressEnvelope(compressed, peer.envelope)
+		encoded, err = trackerpb.DecompressEnvelope(compressed)
 		require.NoError(f.t, err)
-		received, err := record.Verify(f.fleet.Node, peer.envelope)
+	}
+	if encoded != nil {
+		received, err := f.ledger.Verify(encoded)
 		require.NoError(f.t, err)
 		if peer.receivedPosition = received.State.Position; len(peer.records) == 0 || received.Includes(peer.records[len(peer.records)-1]) {
 			peer.records = append(peer.records, received)

@@ -7,25 +7,25 @@ import (
 
 // envelopeCache holds the encodings of one record, by the position of the record that their receiver has.
 type envelopeCache struct {
-	position            record.Position
-	patches, compressed map[record.Position][]byte
+	position   record.Position
+	patches    map[record.Position][]byte
+	compressed []byte // for a receiver without one
 }
 
 // addRecord adds newest to a message for the node of current, as a patch if possible. It requires t.mutex.
 func (t *Tracker) addRecord(message *trackerpb.TrackerMessage, current *session, newest *record.Record) (err error) {
-	cache, sent, sentPosition := &t.compression, current.sentRecord, current.sentRecord.GetState().Position
+	cache, sent, basePosition := &t.compression, current.sentRecord, current.sentRecord.GetState().Position
 	if cache.patches == nil || cache.position != newest.State.Position {
-		*cache = envelopeCache{position: newest.State.Position, patches: map[record.Position][]byte{}, compressed: map[record.Position][]byte{}}
+		*cache = envelopeCache{position: newest.State.Position, patches: map[record.Position][]byte{}}
 	}
-	basePosition := sentPosition
 	if sent == nil && t.ledger.FindEntry(current.storedPosition) != nil {
 		basePosition = current.storedPosition
 	}
-	if !current.hello.GetAcceptsPatches() || basePosition == (record.Position{}) {
-		if cache.compressed[sentPosition] == nil {
-			cache.compressed[sentPosition], err = trackerpb.CompressEnvelope(newest.Envelope, sent.GetEnvelope())
+	if basePosition == (record.Position{}) {
+		if cache.compressed == nil {
+			cache.compressed, err = trackerpb.CompressEnvelope(newest.Envelope)
 		}
-		message.CompressedEnvelope = cache.compressed[sentPosition]
+		message.CompressedEnvelope = cache.compressed
 		return err
 	}
 	if cache.patches[basePosition] == nil {

@@ -60,7 +60,7 @@ func decodeTable(entries *trackerpb.Membership) (*membership.Table, error) {
 }
 
 // mergeTable merges the whole table of a node or of the tracker's file. reportedDigests are other digests
-// of that table: a node that ignores shard epochs retains entries that this version drops.
+// under which a node has reported that table.
 func (r *replica) mergeTable(other *membership.Table, reportedDigests ...uint64) error {
 	if err := r.MergeTable(other); err != nil {
 		return err

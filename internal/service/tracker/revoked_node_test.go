@@ -9,7 +9,6 @@ import (
 
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // revokeAndRemove commits the revocation of peer, which keeps running without that record, and then its removal.
@@ -74,7 +73,6 @@ func TestRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker(t *testing.T) {
 }
 
 func TestRestartedRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker(t *testing.T) {
-	var isRemoved bool
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		revoked := newFakeNode("revoked", "192.0.2.2:1")
@@ -98,7 +96,6 @@ func TestRestartedRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker(t *testing.T
 		f.disconnect(revoked)
 		f.advance(time.Minute)
 		require.Equal(t, f.replica.GetDigest(), remaining.table.GetDigest(), "the tables have not been merged")
-		isRemoved = f.replica.IsRemoved("revoked")
+		require.True(t, f.replica.IsRemoved("revoked"))
 	})
-	knownissue.ExpectFailure(t, "a revoked and removed node that restarts beside an emptied tracker becomes a member again", !isRemoved)
 }

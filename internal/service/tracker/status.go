@@ -67,6 +67,7 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 func (t *Tracker) fillObservations(snapshot *trackerpb.Snapshot, probeNumber uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.mergeCommittedMembers()
 	now := time.Now()
 	snapshot.UptimeMilliseconds = t.measureListeningTime(now).Milliseconds()
 	t.observation.links.followRecord(t.ledger.GetNewest())

@@ -32,7 +32,7 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 	}
 	controller := http.NewResponseController(response)
 	baseDigest, _ := hex.DecodeString(request.URL.Query().Get(trackerpb.BaseParameter)) // An invalid one matches no record.
-	base, acceptsPatches := t.ledger.FindByDigest(baseDigest), request.URL.Query().Has(trackerpb.BaseParameter)
+	base := t.ledger.FindByDigest(baseDigest)
 	var sent *record.Record
 	var encoder statusEncoder
 	err = t.repeatOnChange(request.Context(), func() error {
@@ -44,7 +44,7 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 		filterHookOutput(snapshot, transport.GetPeer(request.Context()).IsOperator())
 		if newest == sent {
 			snapshot.Envelope = nil
-		} else if acceptsPatches {
+		} else {
 			snapshot.Envelope = newest.EncodePatch(cmp.Or(sent, base))
 		}
 		sent = newest

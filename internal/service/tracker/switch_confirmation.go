@@ -3,6 +3,7 @@ package tracker
 import (
 	"context"
 
+	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -24,15 +25,21 @@ func (c *switchConfirmations) addRequest(source *session, number uint64) {
 	c.requests.Notify()
 }
 
-// runSwitchConfirmations answers all waiting requests after one call of confirmNewest, until ctx is
-// cancelled. If that call fails, it drops them: a node repeats its request in every report.
-func (t *Tracker) runSwitchConfirmations(ctx context.Context, confirmNewest func(context.Context) error) {
+// runSwitchConfirmations answers all waiting requests after one call of confirm with the entries of their servers, until
+// ctx is cancelled. If that call fails, it drops them: a node repeats its request in every report.
+func (t *Tracker) runSwitchConfirmations(ctx context.Context, confirm func(context.Context, []*trackerpb.Member) error) {
 	for t.switchConfirmations.requests.Wait(ctx) {
 		t.lockWithLowPriority()
 		numbers := t.switchConfirmations.numbers
 		t.switchConfirmations.numbers = nil
+		var entries []*trackerpb.Member
+		for source := range numbers {
+			if entry := t.replica.FindEntry(source.member.Name); entry != nil {
+				entries = append(entries, entry)
+			}
+		}
 		t.mutex.Unlock()
-		if len(numbers) == 0 || confirmNewest(ctx) != nil {
+		if len(numbers) == 0 || confirm(ctx, entries) != nil {
 			continue
 		}
 		t.lockWithLowPriority()
@@ -42,4 +49,13 @@ func (t *Tracker) runSwitchConfirmations(ctx context.Context, confirmNewest func
 		}
 		t.mutex.Unlock()
 	}
+}
+
+// confirmSwitches is confirmNewest after the log has entries. So every tracker that commits
+// a later command knows those servers, and --wait awaits them even if this tracker is then cut off.
+func (t *Tracker) confirmSwitches(ctx context.Context, entries []*trackerpb.Member) error {
+	if err := t.commitMembers(ctx, entries); err != nil {
+		return err
+	}
+	return t.confirmNewest(ctx)
 }

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +16,7 @@ func TestSwitchIsConfirmedOnlyByAReadThatFollowsItsRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, readResults := newFixture(t), make(chan error)
 		server := f.startFleet(1)[0]
-		go f.runSwitchConfirmations(t.Context(), func(context.Context) error { return <-readResults })
+		go f.runSwitchConfirmations(t.Context(), func(context.Context, []*trackerpb.Member) error { return <-readResults })
 		sendRequest := func(number uint64) {
 			require.NoError(t, f.handleMessage(server.session, &trackerpb.NodeMessage{ConfirmationNumber: number}, time.Now()))
 			synctest.Wait()
@@ -34,7 +35,7 @@ func TestSwitchIsConfirmedOnlyByAReadThatFollowsItsRequest(t *testing.T) {
 		f.publish("v1")
 		answer := finishRead(nil)
 		require.EqualValues(t, 1, answer.GetConfirmationNumber())
-		require.NotEmpty(t, answer.GetCompressedEnvelope())
+		require.NotEmpty(t, slices.Concat(answer.GetCompressedEnvelope(), answer.GetRecordPatch()))
 		require.EqualValues(t, 2, finishRead(nil).GetConfirmationNumber())
 	})
 }

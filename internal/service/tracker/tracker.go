@@ -167,6 +167,7 @@ func (t *Tracker) Register(server *transport.Server) {
 		if request.URL.Path == trackerpb.PathHistory { // an idle connection from each node would double their number
 			response.Header().Set("Connection", "close")
 		}
+		t.group.AddAlias(request.Host)
 		api.ServeHTTP(response, request)
 	}))
 }
@@ -180,7 +181,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	workers.Go(func() { t.runReconciler(ctx) })
 	workers.Go(func() { t.runAddressProbes(ctx) })
 	workers.Go(func() { t.runConfirmations(ctx) })
-	workers.Go(func() { t.runSwitchConfirmations(ctx, t.confirmNewest) })
+	workers.Go(func() { t.runSwitchConfirmations(ctx, t.confirmSwitches) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })
 	workers.Go(func() { t.runLagProbes(ctx) })

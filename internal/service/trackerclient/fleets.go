@@ -84,39 +84,51 @@ func (c *Client) CheckSingleHistory(ctx context.Context, first *Head) error {
 }
 
 // checkSilentOutsiders returns an error if one of silentAddresses, which have not answered within outsiderTimeout, may be a tracker of another fleet.
-// While a member is down, or a stored record has a former one, it accepts any address, which may be another name of that tracker.
+// It accepts a present or former member, an address at which one has been called, and one that resolves to the same.
 func (c *Client) checkSilentOutsiders(ctx context.Context, group record.TrackerGroup, silentAddresses []string) error {
-	addresses := slices.DeleteFunc(slices.Clone(silentAddresses), group.HasMember)
-	if len(addresses) > 0 && !c.areOutsidersChecked.Load() && c.reachesEveryMember(ctx, group, silentAddresses) {
-		records, err := c.ListRecords(ctx)
+	outsiders := slices.DeleteFunc(slices.Clone(silentAddresses), group.HasMember)
+	if len(outsiders) > 0 && !c.areOutsidersChecked.Load() {
+		known, err := c.listGroupAddresses(ctx, record.SubtractNames(record.MergeNames(c.addresses), record.MergeNames(silentAddresses)))
 		if err != nil {
 			return err
 		}
-		hasFormerMember := slices.ContainsFunc(records, func(stored *record.Record) bool {
-			return slices.ContainsFunc(stored.State.Trackers.Addresses, func(address string) bool { return !group.HasMember(address) })
-		})
-		if !hasFormerMember {
-			return fmt.Errorf("tracker %s is not a member of the group %q and has not answered within %s, so it may belong to another fleet; list only the trackers of one",
-				addresses[0], group.Addresses, outsiderTimeout)
+		known = append(known, c.resolveAddresses(ctx, group.Addresses...)...)
+		for _, address := range outsiders {
+			if !slices.Contains(known, address) && !slices.ContainsFunc(c.resolveAddresses(ctx, address), func(resolved string) bool { return slices.Contains(known, resolved) }) {
+				return fmt.Errorf("tracker %s is not a member of the group %q and has not answered within %s, so it may belong to another fleet; list only the trackers of one",
+					address, group.Addresses, outsiderTimeout)
+			}
 		}
 	}
 	c.areOutsidersChecked.Store(true)
 	return nil
 }
 
-// reachesEveryMember reports whether the client's addresses, other than silentAddresses, lead to as many processes as group has members, each of which reaches them all.
-func (c *Client) reachesEveryMember(ctx context.Context, group record.TrackerGroup, silentAddresses []string) bool {
-	addresses := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return slices.Contains(silentAddresses, address) })
-	processIDs := map[uint64]bool{}
-	for _, tracker := range callEach(addresses, func(address string) *DiscoveredTracker {
-		tracker, _ := c.requestDiscovery(ctx, address)
-		return tracker
-	}) {
-		if tracker != nil && len(tracker.ReachedMembers) >= len(group.Addresses) {
-			processIDs[tracker.processID] = true
+// listGroupAddresses returns the aliases that the trackers at addresses know, and the members of their records.
+func (c *Client) listGroupAddresses(ctx context.Context, addresses []string) ([]string, error) {
+	lists, err := callTrackers(ctx, addresses, func(ctx context.Context, address string) ([]string, error) {
+		var history trackerpb.Records
+		if err := c.call(ctx, address, trackerpb.PathRecords, &trackerpb.Empty{}, &history); err != nil {
+			return nil, err
 		}
-	}
-	return len(processIDs) >= len(group.Addresses)
+		known := history.GetTrackerAliases()
+		records, err := c.verifyRecords(history.GetEnvelopes())
+		for _, stored := range records {
+			known = record.MergeNames(known, stored.State.Trackers.Addresses)
+		}
+		return known, err
+	})
+	return slices.Concat(lists...), err
+}
+
+// resolveAddresses omits those whose lookup fails.
+func (c *Client) resolveAddresses(ctx context.Context, addresses ...string) []string {
+	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
+	defer cancel()
+	return slices.Concat(callEach(addresses, func(address string) []string {
+		resolved, _ := c.dialer.ResolveAddress(ctx, address)
+		return resolved
+	})...)
 }
 
 // HasUnlistedMember reports whether the first of listed reaches a member of the group of head that is not one of listed.

@@ -1,18 +1,15 @@
 package trackerclient
 
 import (
-	"cmp"
-	"fmt"
 	"net"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/e2e"
-	"rackswarm/test/knownissue"
 )
 
 func TestNodeThatListsTwoFleetsCarriesNoPeersOfTheOneWithoutARecord(t *testing.T) {
@@ -72,43 +69,28 @@ func TestReadFailsBesideASilentTrackerOutsideTheGroup(t *testing.T) {
 	require.ErrorContains(t, err, expected)
 }
 
-func TestMemberWithTwoListedNamesHidesNoAbsentMember(t *testing.T) {
+func TestReadFailsBesideASilentOutsiderWhileAMemberIsDown(t *testing.T) {
 	t.Parallel()
 	absent := e2e.ReserveAddress(t)
-	client, _ := newClientWithSilentOutsider(t, func(member, _ string) [][]string { return [][]string{{member, absent}} })
-	_, port, err := net.SplitHostPort(client.addresses[0])
-	require.NoError(t, err)
-	client.addresses = append(client.addresses, net.JoinHostPort("localhost", port))
-	head, err := client.GetHead(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, client.CheckSingleHistory(t.Context(), head))
+	client, silentAddress := newClientWithSilentOutsider(t, func(member, _ string) [][]string { return [][]string{{member, absent}} })
+	_, err := client.GetSnapshot(t.Context())
+	require.ErrorContains(t, err, "tracker "+silentAddress+" is not a member")
 }
 
-func TestSilentFormerMemberBlocksNoCommand(t *testing.T) {
+func TestSilentAddressOfAMemberBlocksNoCommand(t *testing.T) {
 	t.Parallel()
-	for name, otherAddress := range map[string]string{"its own address": "", "another name": e2e.ReserveAddress(t)} {
+	for name, listGroups := range map[string]func(member, silent string) [][]string{
+		"a former member": func(member, silent string) [][]string { return [][]string{{member, silent}, {member}} },
+		"the IP address of a member": func(member, silent string) [][]string {
+			return [][]string{{member, strings.Replace(silent, "127.0.0.1", "localhost", 1)}}
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			client, _ := newClientWithSilentOutsider(t, func(member, silent string) [][]string {
-				return [][]string{{member, cmp.Or(otherAddress, silent)}, {member}}
-			})
+			client, _ := newClientWithSilentOutsider(t, listGroups)
 			head, err := client.GetHead(t.Context())
 			require.NoError(t, err)
 			require.NoError(t, client.CheckSingleHistory(t.Context(), head))
 		})
 	}
-}
-
-func TestReadNamesASilentTrackerThatMayBeAnAbsentMember(t *testing.T) {
-	t.Parallel()
-	absent := e2e.ReserveAddress(t)
-	client, silentAddress := newClientWithSilentOutsider(t, func(member, _ string) [][]string { return [][]string{{member, absent}} })
-	snapshot, err := client.GetSnapshot(t.Context())
-	if err != nil {
-		require.ErrorContains(t, err, silentAddress)
-	} else {
-		require.Equal(t, []string{silentAddress}, snapshot.SilentOutsiders)
-		require.Contains(t, fmt.Sprint(snapshot.ListWarnings(time.Now())), "may belong to another fleet")
-	}
-	knownissue.ExpectFailure(t, "while a member is down, a read succeeds although a silent address may be a tracker of another fleet", err == nil)
 }

@@ -64,7 +64,6 @@ func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*f
 		isSilent, _ := isSilentByAddress.Load(address)
 		return isSilent != true
 	})
-	merged.SilentOutsiders = slices.DeleteFunc(slices.Clone(silentAddresses), merged.State.Trackers.HasMember)
 	if err := c.checkSilentOutsiders(ctx, merged.State.Trackers, silentAddresses); err != nil {
 		return nil, err
 	}

@@ -166,7 +166,6 @@ type connection struct {
 
 	conn        *transport.Conn
 	settings    *trackerpb.Settings
-	envelope    []byte         // the last one received, and the dictionary of the next
 	received    *record.Record // envelope, if it is valid
 	refusal     error          // why the node does not adopt envelope
 	sentForks   []*record.Record
@@ -195,7 +194,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
 			Member: member, InstanceId: c.session.instanceID,
 			AnswersRereads: c.session.rereadCopy != nil,
-			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
+			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(),
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
@@ -285,12 +284,10 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 // receiveRecord queues the record in a message for the ledger, or sets refusal.
 func (c *connection) receiveRecord(message *trackerpb.TrackerMessage) (err error) {
 	encoded := message.GetRecordPatch()
-	if len(encoded) > 0 {
-		c.envelope = nil // Only patches follow a patch.
-	} else if encoded, err = trackerpb.DecompressEnvelope(message.GetCompressedEnvelope(), c.envelope); err == nil {
-		c.envelope = encoded
-	} else {
-		return err
+	if len(encoded) == 0 {
+		if encoded, err = trackerpb.DecompressEnvelope(message.GetCompressedEnvelope()); err != nil {
+			return err
+		}
 	}
 	wasRefused := c.refusal != nil
 	if c.received, c.refusal = c.session.config.Ledger.Verify(encoded, c.received); errors.Is(c.refusal, record.ErrUnknownBase) {

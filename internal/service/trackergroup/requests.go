@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"time"
+	"unicode/utf8"
 
 	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -126,6 +128,13 @@ func (g *Group) ProposeControllerEntry(entry *trackerpb.ControllerEntry) {
 // ProposeDelivery is as in consensus.Replica.
 func (g *Group) ProposeDelivery(eventID string) {
 	g.applyInput(func(now time.Time) { g.replica.ProposeDelivery(now, eventID) })
+}
+
+// AddAlias lets the group record address, at which a client has called this tracker, unless that is a member's.
+func (g *Group) AddAlias(address string) {
+	if len(address) <= membership.MaxFieldSize && utf8.ValidString(address) && !g.config.Ledger.GetNewest().GetState().Trackers.HasMember(address) {
+		g.applyInput(func(now time.Time) { g.replica.ProposeAlias(now, address) })
+	}
 }
 
 // SetWebhook is as in consensus.Replica.

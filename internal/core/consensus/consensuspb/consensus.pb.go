@@ -353,8 +353,10 @@ type Entry struct {
 	// The webhook has accepted the events up to this one.
 	DeliveredEventId string `protobuf:"bytes,7,opt,name=delivered_event_id,json=deliveredEventId,proto3" json:"delivered_event_id,omitempty"`
 	// Set if the log of returned is more advanced than Configuration.examined: its end, and those of its members that must answer too.
-	Examined      *LogEnd  `protobuf:"bytes,8,opt,name=examined,proto3" json:"examined,omitempty"`
-	Awaited       []*Voter `protobuf:"bytes,9,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Examined *LogEnd  `protobuf:"bytes,8,opt,name=examined,proto3" json:"examined,omitempty"`
+	Awaited  []*Voter `protobuf:"bytes,9,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// An address other than its own at which a member has been called.
+	Alias         string `protobuf:"bytes,10,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *Entry) GetAwaited() []*Voter {
 	return nil
 }
 
+func (x *Entry) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
 // Snapshot is the replicated state.
 type Snapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -461,7 +470,8 @@ type Snapshot struct {
 	Controller *trackerpb.ControllerSnapshot `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
 	Membership *trackerpb.Membership         `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
 	// An events.Log.
-	Events        []byte `protobuf:"bytes,5,opt,name=events,proto3" json:"events,omitempty"`
+	Events        []byte   `protobuf:"bytes,5,opt,name=events,proto3" json:"events,omitempty"`
+	Aliases       []string `protobuf:"bytes,6,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +537,13 @@ func (x *Snapshot) GetMembership() *trackerpb.Membership {
 func (x *Snapshot) GetEvents() []byte {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *Snapshot) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
 	}
 	return nil
 }
@@ -1298,7 +1315,7 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bexamined\x18\x06 \x01(\v2\x1e.rackswarm.consensus.v1.LogEndR\bexamined\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xda\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf0\x03\n" +
 	"\x05Entry\x12+\n" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12%\n" +
@@ -1312,7 +1329,9 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x12,\n" +
 	"\x12delivered_event_id\x18\a \x01(\tR\x10deliveredEventId\x12:\n" +
 	"\bexamined\x18\b \x01(\v2\x1e.rackswarm.consensus.v1.LogEndR\bexamined\x127\n" +
-	"\aawaited\x18\t \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\aawaited\"\x97\x02\n" +
+	"\aawaited\x18\t \x03(\v2\x1d.rackswarm.consensus.v1.VoterR\aawaited\x12\x14\n" +
+	"\x05alias\x18\n" +
+	" \x01(\tR\x05alias\"\xb1\x02\n" +
 	"\bSnapshot\x12K\n" +
 	"\rconfiguration\x18\x01 \x01(\v2%.rackswarm.consensus.v1.ConfigurationR\rconfiguration\x12\x1a\n" +
 	"\benvelope\x18\x02 \x01(\fR\benvelope\x12H\n" +
@@ -1322,7 +1341,8 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x04 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
 	"membership\x12\x16\n" +
-	"\x06events\x18\x05 \x01(\fR\x06events\"c\n" +
+	"\x06events\x18\x05 \x01(\fR\x06events\x12\x18\n" +
+	"\aaliases\x18\x06 \x03(\tR\aaliases\"c\n" +
 	"\x06Backup\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x16\n" +
