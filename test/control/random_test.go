@@ -14,18 +14,22 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-var seedCount = flag.Uint64("seeds", 24, "number of random histories")
+var seedCount = flag.Uint64("seeds", 24, "number of random histories with three trackers; a quarter as many have fewer")
 
 // quiescenceTime exceeds the duration of every fault.
 const quiescenceTime = 3 * time.Minute
 
 func runSeeds(t *testing.T, run func(w *world)) {
 	t.Helper()
-	for seed := range *seedCount {
+	for seed := range *seedCount + *seedCount/4 {
+		trackerCount := 3
+		if seed >= *seedCount { // An origin and the servers fill the group.
+			trackerCount = []int{1, 1, 2}[seed/2%3]
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			run(newWorld(t, seed, func(config *agentstate.Config) {
+			run(formWorld(t, seed, trackerCount, func(config *agentstate.Config) {
 				config.RevertsOnFailure, config.HasPreActivationHook = seed%2 == 0, seed%3 != 0
-			}, 3, 8, 1))
+			}, 3, 8, 1).publishFirstRelease())
 		})
 	}
 }

@@ -44,6 +44,7 @@ type server struct {
 
 	// second is the agent's other channel, or nil. It shares the host and the process.
 	second      *server
+	voter       *voter // nil with three trackers
 	world       *world
 	config      agentstate.Config
 	isEphemeral bool
@@ -96,6 +97,9 @@ func (s *server) startProcess() {
 	for _, each := range s.listChannels() {
 		each.config.BootID = s.config.BootID
 		each.startMachine()
+	}
+	if s.voter != nil {
+		s.voter.startProcess(s.config.BootID)
 	}
 }
 

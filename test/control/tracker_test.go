@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"rackswarm/internal/core/activation/rollout"
@@ -31,15 +30,7 @@ type trackerDisk struct {
 
 func (w *world) addTracker(address string) {
 	added := &tracker{world: w}
-	added.member = consensustest.Member{Address: address, MaxWriteTime: 5 * time.Millisecond, Environment: consensustest.Environment{
-		GetTime: added.readClock, Records: w.records, Random: w.random,
-		Schedule: func(delay time.Duration, run func()) { w.scheduleOn(&added.host, delay, run) },
-		SendPacket: func(address string, deliver func(*consensustest.Member)) {
-			receiver := w.trackers[slices.IndexFunc(w.trackers, func(other *tracker) bool { return other.member.Address == address })]
-			w.sendPacket(&added.host, &receiver.host, func() { deliver(&receiver.member) })
-		},
-		OnRecord: func(committed *record.Record) { w.committed = record.SelectNewer(w.committed, committed) },
-	}}
+	added.member = w.newMember(&added.host, address, "")
 	w.trackers = append(w.trackers, added)
 	added.startProcess()
 }

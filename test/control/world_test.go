@@ -32,6 +32,7 @@ type world struct {
 
 	trackers []*tracker
 	servers  []*server
+	voters   []*voter // empty with three trackers
 	records  consensustest.Records
 	// committed is the newest record that any ledger has stored.
 	committed *record.Record
@@ -60,7 +61,11 @@ type host struct {
 // newWorld returns a fleet of three trackers, in which every server runs the release "v1". Server 2 of rack 1 is called r1-2.
 func newWorld(t *testing.T, seed uint64, configure func(*agentstate.Config), rackSizes ...int) *world {
 	t.Helper()
-	w := newWorldWithoutRelease(t, seed, configure, rackSizes...)
+	return newWorldWithoutRelease(t, seed, configure, rackSizes...).publishFirstRelease()
+}
+
+func (w *world) publishFirstRelease() *world {
+	w.t.Helper()
 	w.requireCommit(record.ActionPublish, w.publishRelease("v1"))
 	w.requireSuccess("v1")
 	return w
@@ -68,15 +73,23 @@ func newWorld(t *testing.T, seed uint64, configure func(*agentstate.Config), rac
 
 func newWorldWithoutRelease(t *testing.T, seed uint64, configure func(*agentstate.Config), rackSizes ...int) *world {
 	t.Helper()
+	return formWorld(t, seed, 3, configure, rackSizes...)
+}
+
+func formWorld(t *testing.T, seed uint64, trackerCount int, configure func(*agentstate.Config), rackSizes ...int) *world {
+	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand.
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), records: consensustest.Records{}, defects: map[string]defect{}, history: newHistory()}
-	for index := range 3 {
+	for index := range trackerCount {
 		w.addTracker(fmt.Sprintf("tracker-%d:7070", index))
 	}
 	for rackIndex, size := range rackSizes {
 		for index := range size {
 			w.addServer(fmt.Sprint("r", rackIndex), index, configure)
 		}
+	}
+	if trackerCount < 3 {
+		w.addVoters()
 	}
 	w.requireCommit(record.ActionFormGroup, func(*edit) {})
 	return w

@@ -160,9 +160,11 @@ func (o *Operator) readConfirmedHead(ctx context.Context) (*trackerclient.Head, 
 	return o.checkHead(o.trackers.GetConfirmedHead(ctx))
 }
 
+var errNoWritableTracker = errors.New("no tracker can commit a record")
+
 func (o *Operator) checkHead(head *trackerclient.Head, err error) (*trackerclient.Head, error) {
 	if err != nil {
-		return nil, fmt.Errorf("%w: no tracker can commit a record: %w", ErrUnchanged, err)
+		return nil, fmt.Errorf("%w: %w: %w", ErrUnchanged, errNoWritableTracker, err)
 	}
 	o.warnOfConflicts(head)
 	return head, nil

@@ -83,6 +83,8 @@ func (o *Operator) checkQuorum(ctx context.Context, rotation *KeyRotation) error
 	case errors.Is(err, ErrOutcomeUnknown):
 		cause := strings.TrimPrefix(err.Error(), ErrOutcomeUnknown.Error()+": ")
 		return fmt.Errorf("%w: a record before the rotation is not confirmed: %s; if most members are gone, run %s", ErrUnchanged, cause, rotatingRecovery)
+	case errors.Is(err, errNoWritableTracker):
+		return fmt.Errorf("%w; if most members are gone, run %s", err, rotatingRecovery)
 	case errors.Is(err, ErrUnchanged):
 		return err
 	default:

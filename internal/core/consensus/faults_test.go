@@ -197,6 +197,15 @@ func TestLossOfMostDisksNeedsOneRecovery(t *testing.T) {
 	w.requireCommand()
 }
 
+func TestEmptiedTrackerBesideARestoredVoterAsksForARecovery(t *testing.T) {
+	w := newFormedWorld(t, 1, 2)
+	w.waitForVoters(1, 0, 1)
+	w.replaceDisk(w.trackers[0], consensustest.Disk{Newest: w.confirmed}, lost)
+	w.replaceDisk(w.nodes[1], w.nodes[1].Disk, lost)
+	require.False(t, w.runCommand(), w.describe())
+	require.ErrorContains(t, w.trackers[0].Replica.CheckAcceptsRecords(), "trackers recover")
+}
+
 func TestTrackersReplaceTheNodesAndTheNodesTheTrackers(t *testing.T) {
 	w := newWorld(t, 1, 3, 2)
 	w.formGroup(w.trackers[0])

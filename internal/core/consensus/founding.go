@@ -235,7 +235,10 @@ func (r *Replica) explainWaiting() error {
 			if absent = slices.DeleteFunc(absent, r.isConnectedWithoutLog); len(absent) > 0 {
 				return newAbsenceError(absent)
 			}
-			if 2*len(slices.DeleteFunc(participants, func(found participant) bool { return found.status.GetGroupId() != groupID })) >= len(voters) {
+			isLost := func(found participant) bool {
+				return found.status.GetGroupId() != groupID || found.status.GetIdentity().GetDiskState() == consensuspb.DiskState_DISK_STATE_LOST
+			}
+			if 2*len(slices.DeleteFunc(participants, isLost)) >= len(voters) {
 				return errElecting
 			}
 			return errMajorityLost

@@ -60,7 +60,7 @@ func (s *Snapshot) DescribeGroup() TrackerGroup {
 
 // Describe returns one line on whether commands work, and on what would stop them.
 func (g TrackerGroup) Describe() string {
-	absent := g.listAbsentMembers()
+	absent := describeAbsentMembers(slices.Concat(g.Members, g.Voters))
 	voterCount := len(g.Members) + len(g.Voters)
 	spareCount := (voterCount-1)/2 - len(absent)
 	switch {
@@ -79,9 +79,9 @@ func (g TrackerGroup) Describe() string {
 	}
 }
 
-// listAbsentMembers describes each member that does not vote, such as "a:7070 is unreachable".
-func (g TrackerGroup) listAbsentMembers() (descriptions []string) {
-	for _, member := range slices.Concat(g.Members, g.Voters) {
+// describeAbsentMembers describes each member that does not vote, such as "a:7070 is unreachable".
+func describeAbsentMembers(members []GroupMember) (descriptions []string) {
+	for _, member := range members {
 		if member.Role != "leader" && member.Role != "follower" {
 			descriptions = append(descriptions, cmp.Or(member.Name, member.Address)+" is "+member.Role)
 		}

@@ -45,8 +45,11 @@ type Warning struct {
 // ListWarnings returns the warnings of the whole fleet, in the order of WarningKinds.
 func (s *Snapshot) ListWarnings(now time.Time) (warnings []Warning) {
 	texts := s.listReportedWarnings()
-	for _, description := range s.Group.listAbsentMembers() {
+	for _, description := range describeAbsentMembers(s.Group.Members) {
 		texts[WarningTracker] = append(texts[WarningTracker], "tracker "+description)
+	}
+	for _, description := range describeAbsentMembers(s.Group.Voters) {
+		texts[WarningTracker] = append(texts[WarningTracker], "voter "+description)
 	}
 	texts[WarningRack], texts[WarningLabelCase], texts[WarningCertificate] = s.listRackWarnings(), s.listLabelWarnings(), s.listCertificateWarnings(now)
 	texts[WarningLabelMismatch] = s.listMismatchWarnings()
