@@ -97,6 +97,9 @@ func TestRollbackNeedsNoVariantOfAServerThatHasJustCrashed(t *testing.T) {
 func TestRollbackNeedsTheVariantOfAServerThatReturnsDuringItsReread(t *testing.T) {
 	t.Parallel()
 	fleet := startMixedFleetWithoutOrigin(t, false)
+	for range 2 { // The suspended holders must not be a majority of the voters.
+		fleet.MustRun("trackers", "add", fleet.StartTracker().Address)
+	}
 	var result Result
 	// A stalled machine can exceed the timeout of the reread, which refuses the rollback for the other variant.
 	WaitUntil(t, "the reread of variant gpu=h100 outlasts the return of agent-2", func() bool {

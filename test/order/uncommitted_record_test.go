@@ -53,17 +53,14 @@ func startIsolatedSite(t *testing.T) *isolatedSite {
 
 // signChild signs a child of parent with the replaced key. A group other than the zero value replaces that of parent.
 func (s *isolatedSite) signChild(parent *record.Record, action record.Action, group record.TrackerGroup) *record.Record {
-	state, err := record.DeriveChild(s.key, parent)
-	require.NoError(s.tb, err)
-	if state.Action = action; group.ID != 0 {
-		state.Trackers = group
-	}
-	if action == record.ActionRecoverGroup {
-		state.Position.Epoch, state.Position.Sequence = state.Position.Epoch+1, 1
-	}
-	child, err := record.Sign(s.key, state)
-	require.NoError(s.tb, err)
-	return child
+	return s.signEditedChild(s.key, parent, func(next *record.State) {
+		if next.Action = action; group.ID != 0 {
+			next.Trackers = group
+		}
+		if action == record.ActionRecoverGroup {
+			next.Position.Epoch, next.Position.Sequence = next.Position.Epoch+1, 1
+		}
+	})
 }
 
 func (s *isolatedSite) callNode(target *node, path string, request proto.Message) error {

@@ -15,6 +15,15 @@ import (
 	"rackswarm/test/e2e"
 )
 
+func (f *fleet) signEditedChild(key *credentials.Credentials, parent *record.Record, edit func(next *record.State)) *record.Record {
+	next, err := record.DeriveChild(key, parent)
+	require.NoError(f.tb, err)
+	edit(&next)
+	child, err := record.Sign(key, next)
+	require.NoError(f.tb, err)
+	return child
+}
+
 // storePauseOnTheLeaderAlone returns once the log of the leader has a record of `pause`. The followers are then down, and lack it.
 func (f *fleet) storePauseOnTheLeaderAlone() (leader *node, followers []*node) {
 	key, err := credentials.Load(f.getPath("credentials", "operator"))
@@ -28,12 +37,7 @@ func (f *fleet) storePauseOnTheLeaderAlone() (leader *node, followers []*node) {
 		client := trackerclient.NewClient([]string{leader.address}, dialer)
 		head, err := client.GetConfirmedHead(f.tb.Context())
 		require.NoError(f.tb, err)
-		state, err := record.DeriveChild(key, head.Newest)
-		require.NoError(f.tb, err)
-		state.Action, state.Limits.IsPaused = record.ActionPause, true
-		pause, err := record.Sign(key, state)
-		require.NoError(f.tb, err)
-
+		pause := f.signEditedChild(key, head.Newest, func(next *record.State) { next.Action, next.Limits.IsPaused = record.ActionPause, true })
 		killNodes(followers...)
 		_, err = client.SubmitRecord(f.tb.Context(), head.Newest, pause, time.Second)
 		require.Error(f.tb, err)
