@@ -17,14 +17,16 @@ import (
 var threeTrackers = layout{siteCount: 3, trackerCount: 3, originCount: 1, agentsPerSite: 1}
 
 // listRoles returns the role of each member, by address.
-func (f *fleet) listRoles(args ...string) map[string]string {
+func (f *fleet) listRoles(args ...string) map[string]string { return f.listRolesFromSite(0, args...) }
+
+func (f *fleet) listRolesFromSite(site int, args ...string) map[string]string {
 	var document struct {
 		Members []struct {
 			Address string `json:"address"`
 			Role    string `json:"role"`
 		} `json:"members"`
 	}
-	require.NoError(f.tb, json.Unmarshal([]byte(f.runCommand(0, append([]string{"trackers", "--json"}, args...)...).RequireSuccess(f.tb).Stdout), &document))
+	require.NoError(f.tb, json.Unmarshal([]byte(f.runCommand(site, append([]string{"trackers", "--json"}, args...)...).RequireSuccess(f.tb).Stdout), &document))
 	roles := map[string]string{}
 	for _, member := range document.Members {
 		roles[member.Address] = member.Role
@@ -39,7 +41,7 @@ func (f *fleet) waitForMembers(members ...*node) (leader *node) {
 		followerCount := 0
 		leader = nil
 		for _, member := range members {
-			switch roles := f.listRoles("--tracker", member.address); {
+			switch roles := f.listRolesFromSite(member.site, "--tracker", member.address); {
 			case len(roles) != len(members):
 			case roles[member.address] == "leader":
 				leader = member

@@ -52,5 +52,5 @@ func TestTrackersElectAndRejoinOnLongPathsWithALargeRecord(t *testing.T) {
 		f.waitForMembers(f.trackers...)
 		t.Log("until it has rejoined:", time.Since(startedAt))
 	}
-	f.requireFinal("v1")
+	f.runCommand(0, "trackers", "--tracker", f.trackers[1].address).RequireSuccess(t) // The record takes nine round trips.
 }

@@ -76,7 +76,8 @@ func (o *Operator) runFormation(ctx context.Context, deadline time.Time, request
 	if err != nil {
 		return false, err
 	}
-	receipt, err := o.trackers.SubmitProvisional(ctx, found.newest, child, time.Until(deadline))
+	// A majority has just answered. On long paths, the founding and its election need a timeout of their own.
+	receipt, err := o.trackers.SubmitProvisional(ctx, found.newest, child, commandTimeout)
 	if err != nil || !receipt.IsCommitted {
 		return false, err
 	}

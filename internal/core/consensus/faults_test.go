@@ -253,6 +253,13 @@ func TestGroupElectsAndRejoinsOnALongPathOrSlowDisks(t *testing.T) {
 	}
 }
 
+func TestFirstLeaderOutlastsTheRoundTripsOfALongPath(t *testing.T) {
+	w := newWorld(t, 1, 3, 0)
+	w.oneWayDelay = 400 * time.Millisecond
+	w.formGroup(w.trackers...)
+	require.EqualValues(t, 2, w.findLeader().Stored.HardState.GetTerm())
+}
+
 func TestSlowDisksCauseNoElection(t *testing.T) {
 	w := newFormedWorld(t, 3, 0)
 	w.waitForVoters(3)

@@ -130,7 +130,7 @@ func (r *Replica) tryFoundingAsCustodian() (isCustodian bool) {
 		return false
 	}
 	retired := r.findPeer(sets[0][retiredIndex])
-	participants, absent := r.listParticipants(sets[0])
+	_, absent := r.listParticipants(sets[0])
 	switch r.founding.err = errElecting; {
 	case len(omitVoters(absent, sets[0][retiredIndex])) != 1:
 		return false
@@ -140,7 +140,7 @@ func (r *Replica) tryFoundingAsCustodian() (isCustodian bool) {
 		return false
 	case retired.status.GetIsAvailable():
 		r.leaveCluster("the retired member has returned")
-		participants, _ = r.listParticipants(sets[0])
+		participants, _ := r.listParticipants(sets[0])
 		r.continueLog(&foundingPlan{voters: sets[0], participants: participants})
 	}
 	return true

@@ -82,10 +82,10 @@ func (t *peerTable) findByVoterID(id uint64) *peer {
 // IsMemberToken reports whether HandleMessage accepts messages with token.
 func (r *Replica) IsMemberToken(token []byte) bool { return r.peers.findSender(token) != nil }
 
-// measureRoundTrip returns the longest round trip to a process of this one's cluster.
+// measureRoundTrip returns the longest round trip to a process that has a log, or that this one's log names.
 func (r *Replica) measureRoundTrip() (longest time.Duration) {
 	for _, known := range r.peers.byAddress {
-		if known.status.GetGroupId() != 0 {
+		if known.status.GetGroupId() != 0 || hasVoterID(r.getConfiguration().GetVoters(), known.voterID) && known.voterID != 0 {
 			longest = max(longest, slices.Min(known.roundTrips[:]))
 		}
 	}

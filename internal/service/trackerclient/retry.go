@@ -18,6 +18,7 @@ const (
 	RetryTimeout = 10 * time.Second
 	// catchUpTimeout replaces RetryTimeout for a tracker that answers that it is catching up.
 	catchUpTimeout = 30 * time.Second
+	// attemptTimeout is how long an attempt waits for the next bytes of its answer.
 	attemptTimeout = 5 * time.Second
 	// commandAttemptTimeout covers a tracker's waits for its group and for the servers.
 	commandAttemptTimeout = 8 * time.Second
@@ -85,9 +86,11 @@ func retryCall(ctx context.Context, address string, attempt func(context.Context
 	start := time.Now()
 	deadline := start.Add(RetryTimeout)
 	for {
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := attempt(attemptContext)
-		cancel()
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		watchdog := time.AfterFunc(attemptTimeout, func() { cancel(context.DeadlineExceeded) })
+		err := attempt(transport.WithProgress(attemptContext, func() { watchdog.Reset(attemptTimeout) }))
+		watchdog.Stop()
+		cancel(nil)
 		switch {
 		case err == nil:
 			return nil

@@ -15,6 +15,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
 )
 
 // maxSnapshotSize limits one decompressed snapshot, in bytes.
@@ -28,6 +29,7 @@ func (c *Client) readStatusStream(ctx context.Context, address, path string, yie
 	defer cancel(nil)
 	watchdog := time.AfterFunc(attemptTimeout, func() { cancel(errNoSnapshot) })
 	defer watchdog.Stop()
+	ctx = transport.WithProgress(ctx, func() { watchdog.Reset(attemptTimeout) })
 	base, separator := c.getVerifier().GetLast(), "?"
 	if strings.Contains(path, separator) {
 		separator = "&"

@@ -43,6 +43,7 @@ type link struct {
 	address      string
 	messages     chan *consensuspb.Message
 	pollRequests wakeup.Signal
+	answers      wakeup.Signal // follows each direct poll that has succeeded
 	stop         context.CancelFunc
 	// Group.mutex guards the remaining fields. nodeName is empty for a tracker.
 	nodeName string
@@ -67,7 +68,7 @@ func (g *Group) updateLinks(ctx context.Context, workers *sync.WaitGroup) (needs
 	for _, address := range addresses {
 		if g.links[address] == nil {
 			linkContext, cancel := context.WithCancel(ctx)
-			added := &link{address: address, messages: make(chan *consensuspb.Message, maxQueuedCount), pollRequests: wakeup.NewSignal(), stop: cancel}
+			added := &link{address: address, messages: make(chan *consensuspb.Message, maxQueuedCount), pollRequests: wakeup.NewSignal(), answers: wakeup.NewSignal(), stop: cancel}
 			g.links[address] = added
 			workers.Go(func() { g.runLink(linkContext, added) })
 		}
@@ -131,10 +132,11 @@ func (g *Group) pollOnce(ctx context.Context, member *link) (summary pollSummary
 	defer cancel()
 	status, err := g.callPoll(ctx, callee, request)
 	g.applyInput(func(now time.Time) {
-		if err != nil {
+		if g.replica.HandleStatus(now, address, polledAt, status); err != nil {
 			g.switchPath(member)
+		} else if callee == member && !g.replica.IsOwnAddress(address) {
+			member.answers.Notify()
 		}
-		g.replica.HandleStatus(now, address, polledAt, status)
 		summary = pollSummary{
 			status.GetIdentity().GetVoterId(), status.GetIdentity().GetClusterId(), status.GetOfferedGroupId(),
 			g.replica.IsOwnAddress(address), status.GetIsAvailable(), status.GetIsVoting(), status.GetIsSettled(),
@@ -192,21 +194,24 @@ func (g *Group) enqueueMessage(address string, message *consensuspb.Message) {
 	}
 }
 
-// sendMessages connects when it has a message. It drops the queue after a failure, since Raft sends newer ones.
+// sendMessages connects once member answers, so that an election needs no handshakes. It drops the queue after a failure, since Raft sends newer ones.
 func (g *Group) sendMessages(ctx context.Context, member *link) {
 	for {
+		var first *consensuspb.Message
 		select {
-		case first := <-member.messages:
-			g.config.Logger.Debug("stream to a member ended", "address", member.address, "error", g.writeStream(ctx, member, first))
-			for member.pollRequests.Notify(); len(member.messages) > 0; {
-				<-member.messages
-			}
+		case first = <-member.messages:
+		case <-member.answers:
 		case <-ctx.Done():
 			return
+		}
+		g.config.Logger.Debug("stream to a member ended", "address", member.address, "error", g.writeStream(ctx, member, first))
+		for member.pollRequests.Notify(); len(member.messages) > 0; {
+			<-member.messages
 		}
 	}
 }
 
+// writeStream sends message, unless that is nil, and then the queued ones.
 func (g *Group) writeStream(ctx context.Context, member *link, message *consensuspb.Message) error {
 	dialContext, cancelDial := context.WithTimeout(ctx, callTimeout)
 	defer cancelDial()
@@ -227,8 +232,10 @@ func (g *Group) writeStream(ctx context.Context, member *link, message *consensu
 		return err
 	}
 	for {
-		if err := conn.WriteMessage(message); err != nil {
-			return err
+		if message != nil {
+			if err := conn.WriteMessage(message); err != nil {
+				return err
+			}
 		}
 		select {
 		case message = <-member.messages:

@@ -94,7 +94,7 @@ func (d *Dialer) Call(ctx context.Context, address, path string, request, respon
 	if err := CheckResponse(httpResponse); err != nil {
 		return err
 	}
-	if err := readBody(httpResponse.Body, response, maxResponseSize); err != nil {
+	if err := readBody(observeProgress(ctx, httpResponse.Body), response, maxResponseSize); err != nil {
 		return fmt.Errorf("read response of %s%s: %w", address, path, err)
 	}
 	return nil
@@ -114,7 +114,7 @@ func (d *Dialer) OpenResponse(ctx context.Context, address, path string) (io.Rea
 		response.Body.Close()
 		return nil, err
 	}
-	return response.Body, nil
+	return observeProgress(ctx, response.Body), nil
 }
 
 // CheckResponse returns a StatusError with the response's text unless its status is 200.
