@@ -50,9 +50,9 @@ The random histories found only 2, 8 and 9. Findings 3 and 6 came from reading t
 |---|---|---|
 | 3 | A rollback cancels two drains, and those servers are then cut off. They lost their slots, so 4 of 8 were out of service for 12 s. | Fixed in `5021b025`; the script passes |
 | 1 | An agent is paused for longer than `--hook-timeout` during a hook that exits with 0. A good plan rolled back, in 3 of 3 attempts. | Fixed in `5021b025`; the script passes |
-| 6 | Most servers are down during `publish`, and the origin is lost. The only holder restarts, and then the sole tracker's host reboots. No switch was confirmed in 70 s; if both restart together, the rollout finishes in 8 s. | Open; the manual's remedy, a restart of the holder's agent, works |
-| 5 | One of three trackers is down, and a second reboots cleanly. Commands wait for the first or a recovery, although the third has kept running. The reboot could be an old snapshot. | Open; the manual states it |
-| 7 | A sole tracker can dial no server. The group then has two voters: without the origin, `rollback` fails, and without the tracker no server switches. | Open; the manual states it |
+| 6 | Most servers are down during `publish`, and the origin is lost. The only holder restarts, and then the sole tracker's host reboots. No switch was confirmed in 70 s; if both restart together, the rollout finishes in 8 s. | [Fixed](durable-log.md#a-reboot-beside-an-absent-voter); the script passes |
+| 5 | One of three trackers is down, and a second reboots cleanly. Commands wait for the first or a recovery, although the third has kept running. The reboot could be an old snapshot. | [Fixed](durable-log.md#a-reboot-beside-an-absent-voter); the script passes |
+| 7 | A sole tracker can dial no server. The group then has two voters: without the origin, `rollback` fails, and without the tracker no server switches. | Fixed; both scripts pass |
 | 4 | A `deploy` arrives every 3 s, and a download takes 8 s. No server activated for 60 s; with `publish`, each did at least every 18 s. | Open; the manual states it |
 | 2 | On a flat network with some slow ports, the survey moved servers to another site, and `status` asked to correct their labels. | Open: after `340b76e3`, it recurred in 1 of 10 histories |
 | 9 | Two channels roll out at once. Two of a rack's three subscribers of one channel ran its hooks together, although its limit was one; the rack's own limit held. By reading, `takeSlot` skips both limits for a server that has any grant. | Open; seen once, and a unit test confirms the cause |

@@ -21,15 +21,39 @@ The trackers' Raft log lived in memory, because a tracker could be restored from
 | A server without a tracker | Peers relay the request for a confirmation | Chosen: one call, through up to three peers. It also works with a sole tracker down. |
 | | A peer relays its tracker connection | Chosen for grants, which need its reports. One hop, and only while a switch is due. |
 
+## A reboot beside an absent voter
+
+Of three voters, A is down, B returns from a new mount, and C has kept running. In another execution C was cut off, A and B confirmed a rollback, A died, and B returned from a snapshot. B and C see the same in both. So either A and B may not confirm without C, or B and C must wait for A, for switches too.
+
+| Option | Verdict |
+|---|---|
+| C vouches while a lease lasts | On paper. A reboot takes minutes, and A and B would wait that long after each loss of C. |
+| The leader removes A once it is silent | On paper. It covers a power loss of B, but if A returns after C has failed, a majority of intact disks waits. That is the ordinary promise of Raft. |
+| B leaves a token of its clean stop on its disk | Unsafe: a snapshot taken after the stop has the token (`RETIRES_AS_INTACT`). |
+| B retires at its clean stop, if A is absent | Chosen. It gives up its ID and marks its disk as unverified, so nothing commits without C, which may then admit B with any disk. |
+
+The cost: if C fails too, and A and B return, commands wait for C although B's mount is unchanged. A must have been silent for 2.5 s, so three voters that stop together do not retire.
+C founds the cluster in the step in which it leaves the old one. While it is idle, a founder that merely names it can commit without it (`CUSTODY_OUTLASTS_ID`).
+
+A power loss of B remains a conflict, and waits (`TestSwitchesWaitAfterAPowerLossThatMayBeARestore`). The one permitted exception was too narrow, though. It required that no process had had a leader since its start, so the order of the restarts decided whether a rollout finished. It now requires that none has heard from the absent voter since its start.
+
+## Voters that only dial out
+
+A member asks such a node to dial back: a tracker through the node's stream, and another node in the answer to a poll, which works while the tracker is down. Two such voters cannot admit an emptied tracker unless they reach each other, so it forwards between them.
+A tracker is never dialed back, since any node could then answer for its address.
+
 ## What the checks found
 
-`internal/core/consensus/model/check.sh` searches five bounded configurations of up to 16 million states, in about two minutes, and requires a violation from each of nine mutations. It uses hash compaction. Three of the mutations were the implementation until the model ran, and 400 seeds of the simulation had passed them:
+`internal/core/consensus/model/check.sh` searches eight bounded configurations of up to 16 million states, in under three minutes, and requires a violation from each of 13 mutations. It uses hash compaction. Four of the mutations were the implementation until the model ran, and 400 seeds of the simulation had passed them:
 
 - `INTACT_BEFORE_COMMIT`: a founder with an old disk counted as intact before its cluster had committed an entry. A second founder then awaited nobody.
 - `IGNORES_RETURNED_TERM`: an old disk had forgotten a term, so the log of an awaited member outranked the later cluster's.
 - `IGNORES_RETURNED_MEMBERS`: an old disk had forgotten a change of members, and only the new member held a command.
+- `TRUSTS_PLACEHOLDERS`: a member that had missed a founding counted as intact, since it had acknowledged nothing. But it can found the next cluster with one other, and one old disk then lost a command. The trace needs three foundings and the bound was two, so a search now starts after the first.
 
 The model has three voters and one spare process, and makes elections and foundings atomic. The simulation (`TestRandomHistories` in `internal/core/consensus`) covers the polls, the other group sizes and liveness. It found that a voter without its first snapshot counted as a lost disk, and that a tie between logs could select a removed voter's.
+
+The first test with real processes at round trips of 600 ms found three more faults. A founder ignored the round trip to members without a log, and stepped down before their first answer. The first command's 12 s covered both the discovery and the founding. And a command allowed 5 s for an answer that takes nine round trips with a record of 750 kB, so that timeout now restarts with each read.
 
 ## Replaced tests
 
@@ -39,8 +63,20 @@ The model has three voters and one spare process, and makes elections and foundi
 | `isolation`, `joined_*`, `catchup` and `stale_disk` in `service/agent` | Answers of peers as a confirmation | `confirmer_test.go` |
 | `checkpoint`, `replication` and `recorder` in `service/eventlog` | Copies of event logs, and a gap after one lost disk | `core/events/log_test.go`, `TestEventsOutlastTheRestoreOfASoleTracker` |
 | `TestCommandThatReachesNoServerCausesNoFork`, `TestEmptiedMemberDoesNotTakeTheFleetForOneWithoutServers`, `TestTwoTrackersAreBothNeeded` | A command needs servers, or both of two trackers | `TestSoleTrackerAloneConfirmsNoCommand`, `TestOriginCompletesAGroupOfTwoTrackers` |
-| `TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome` | It blocked `ballot.pb` | None checks that the earlier command has ended |
+| `TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome` | It blocked `ballot.pb` | The test of that name, with a record that only the leader's log has |
 | `TestHaltOfAFirstReleaseOutlastsTheDisksOfTheTrackerAndTheFailedServer` | Resumption from servers | `TestLostStateHaltsAnUnfinishedPlan` |
 | `upgrade_{activation,first_version,fork,mixed_rack,plan,rollout,snapshot}_test.go` in `test/order` | Running beside earlier versions | `upgrade_released_test.go` |
+| `TestSwitchesContinueAfterTheOriginIsLostAndOnlyTheTrackerHasRebooted` (expected failure) | Switches after a power loss beside a running voter | `TestSwitchesWaitAfterAPowerLossThatMayBeARestore`, `TestSwitchesContinueAfterTheOriginIsLostAndTheHostsHaveRestartedInTurn`, `TestVotersRebootInTurnWhileTheThirdIsDown` |
+| `TestMemberWithTwoListedNamesHidesNoAbsentMember`, `TestSilentFormerMemberBlocksNoCommand` | Any silent address passes while a member is down | `TestSilentAliasOfAMemberBlocksNoCommand`, `TestSilentAddressOfAMemberBlocksNoCommand` |
+| `TestFollowerThatResumesIntoAPipe...` (two expected failures), `TestResumedFollowerAddsOnlyTheEventsAfterTheStartOfItsFile` | A lost event returns under its ID | `TestEventsListRolloutsAndTheGapAfterTheLossOfEveryLog`, `TestEventOfARolloutThatPrecedesARecoveryHasANewID` |
+
+Six of the lab's scenarios in `scenarios/faults` changed in `7673c724`. None changed a limit.
+
+| Scenario | Change | Row of the fault table |
+|---|---|---|
+| `combined` | It pauses the second server of each rack instead of the first, which may vote. | With the tracker gone too, no majority would remain. |
+| `empty-disks`, `old-disks` | A `trackers recover` follows the loss of the disks of the tracker and the origin. | A majority's disks are lost. |
+| `origin-lost` | The tracker restarts with its disk, where it had an empty one. | P6 names a restart. With the origin lost too, an empty disk needs a recovery. |
+| `trackers-down`, `trackers-restarted` | One tracker loses its disk, where both of two did. | One disk at a time; two of three voters need a recovery. |
 
 Tests that empty most voters now run `trackers recover`, and those that stop both of a sole tracker's other voters start a third.

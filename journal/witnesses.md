@@ -1,6 +1,6 @@
 # Witnesses and voters
 
-[One durable log](durable-log.md) has replaced much of this design.
+[One durable log](durable-log.md) has replaced this design. Commit `575d27ee` is the last whose `journal/bugs` has the 18 entries on its voters and exits.
 
 ## Problem
 
@@ -13,7 +13,7 @@ Two cases must also work: a command while most servers are down and an origin ru
 |---|---|
 | Half of all servers ever seen confirm, and more than half resume | The first. It is safe, but a model stopped 5 of 9 agents cleanly, and `publish` and `rollback` ended as `unknown`. Full Btrfs volumes [did the same](bugs/full-btrfs-stores-only-one-record.md). |
 | Five witnesses, replaced only with a majority of the old set | On paper. It is safe, but three dead servers stop all commands. |
-| Five witnesses that any command replaces; trackers trust their disks; exited servers do not count | The second. Confirmation became easier, and resumption no stricter. Commands were lost with [a snapshot, a new origin or a container](bugs/confirmed-command-lost-with-snapshot-or-new-node.md), [an ephemeral server](bugs/ephemeral-server-confirmed-a-command.md) and [a closed connection](bugs/closed-connection-counted-as-exit.md). |
+| Five witnesses that any command replaces; trackers trust their disks; exited servers do not count | The second. Confirmation became easier, and resumption no stricter. Commands were lost with a snapshot, a new origin or a container, an ephemeral server and a closed connection. |
 | Voters in the membership table, by the position at which they joined | On paper. Nodes store that table later than the record, and trackers change it without consensus. |
 | Only reachable nodes are voters | On paper. After a command during maintenance, the loss of the one server that had run would stop commands although the origin runs. |
 | Voters in the record, with witnesses among them | Chosen |
@@ -32,12 +32,12 @@ A record names up to 32 origins and 32 ordinary servers as voters, and up to fiv
 A confirmation needs all four conditions on the left. A resumption needs one on the right, which intersects the condition beside it; or else an answer from every voter and, if one has lost its disk, from every other ordinary node.
 A process is continuous once a group that accepts commands has confirmed it. One that has exited is not continuous again before it has the record. An exit is an announced departure, or a closed connection and a refused dial.
 A process that leaves an accepted connection unread for 3 s counts too, since it detects such a suspension itself, and stops being continuous.
-A firewall or a proxy can [feign both](bugs/firewall-feigned-exits-and-lost-a-command.md), so emptied trackers use only the first two rows.
+A firewall or a proxy can feign both, so emptied trackers use only the first two rows.
 
-Answers count only from intact disks, and only a working group ends the loss of a disk. For emptied trackers, servers count only if they are continuous, which covers [a server's undetected snapshot](bugs/restored-server-counted-as-intact.md).
+Answers count only from intact disks, and only a working group ends the loss of a disk. For emptied trackers, servers count only if they are continuous, which covers a server's undetected snapshot.
 
 New voters take over as in a joint consensus. Nothing is confirmed, and the voters do not change again, until a quorum of the previous ones has stored the change. So whatever record a process holds, its voters show any confirmed descendant.
-The command then [drops the previous voters](bugs/restarted-tracker-awaited-previous-voters.md) in a second record.
+The command then drops the previous voters in a second record.
 A tracker proposes no change that the reachable voters could not confirm, since that would freeze a set that may never return. `remove-node` and `trackers recover` drop voters on the operator's word.
 
 `TestResumptionFindsEveryConfirmedRecord` checks all 252 fleets of five origins, servers, witnesses, ephemeral servers and servers that have joined. Each node has stored the record, has exited or runs without it, and later is absent, emptied, restarted or continuous.

@@ -1,6 +1,6 @@
 # `chown -R` counted as a restore
 
-**Found by.** A model, by reading the [detection of restores](restored-server-counted-as-intact.md); another model reproduced it with real processes.
+**Found by.** A model, by reading the detection of restores; another model reproduced it with real processes.
 
 **How it showed.** After a `chown -R` that changed nothing, a fleet restarted without one of its three servers. Every command was refused until `trackers recover`. By reading, the package's scripts change no owner, and systemd does so only if the unit's user changes.
 

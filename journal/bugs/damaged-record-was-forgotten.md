@@ -1,6 +1,6 @@
 # A second restart hid a damaged record
 
-**Found by.** A model, by reading the [detection of restores](restored-server-counted-as-intact.md).
+**Found by.** A model, by reading the detection of restores.
 
 **How it showed.** In a test, a server lost its newest record to a damaged file, received an older one from a peer, and restarted. It then counted as an intact witness, so trackers without disks could resume without a confirmed command.
 

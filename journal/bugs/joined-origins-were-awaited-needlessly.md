@@ -1,6 +1,6 @@
 # Joined origins were awaited needlessly (partly open)
 
-**Found by.** A model, as an independent tester of [an earlier fix](revoked-voters-resume-an-emptied-tracker.md), with real processes.
+**Found by.** A model, as an independent tester of an earlier fix, with real processes.
 
 **How it showed.** In an ephemeral fleet without a running tracker, a restarted server activated nothing. It awaited an origin that had been removed while it, or another origin, was stopped, or a healthy origin that had joined meanwhile. Trackers that restarted on their own disks awaited a stopped origin that had never been a voter.
 

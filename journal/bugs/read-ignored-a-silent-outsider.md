@@ -10,7 +10,8 @@
 
 **Regression.** A later tester listed two names of one member and a second name of another, which then lost power. The client counted answers, took the group for whole, and refused `rollback`. It now counts processes, and only those that reach every member. After `trackers remove` of the dead member, its second name was refused too, since only its member address counted as a former member.
 
-**Cost and limits.** A listed host that is off, and is no member, blocks commands until it leaves `--tracker`. If the last 512 records have a former member, any address causes only a warning, or removing a dead one would block the next rollback.
-So does any address while a member is down. A tracker of another fleet and a second name of that member are both silent, and reads and commands must survive the loss of a member.
+**Second fix.** While a member was down, or a record had a former one, any silent address passed with a warning, since it might be a second name of that member. The log now holds the last 256 addresses at which members have been called. A silent address passes only if it is one of those, a present or former member, or resolves to a member's address.
 
-**Tests.** `TestReadFailsBesideASilentTrackerOutsideTheGroup`, `TestSilentFormerMemberBlocksNoCommand`, `TestMemberWithTwoListedNamesHidesNoAbsentMember`. `TestReadNamesASilentTrackerThatMayBeAnAbsentMember` is an expected failure.
+**Cost and limits.** A listed host that is off, and is no member, blocks commands until it leaves `--tracker`. So does an address of a dead member behind address translation that nobody had used before.
+
+**Tests.** `TestReadFailsBesideASilentTrackerOutsideTheGroup`, `TestReadFailsBesideASilentOutsiderWhileAMemberIsDown`, `TestSilentAddressOfAMemberBlocksNoCommand`, `TestSilentAliasOfAMemberBlocksNoCommand`.

@@ -10,13 +10,6 @@
 
 **Cost.** A resumed follower reads up to 256 MiB of its file, and warns if it may not. An added event can be older than the line before it.
 
-**Open.** With a pipe, a rotated file, or without `--follow --json`, the command cannot tell these two histories apart:
+**Second fix.** A pipe has no file to read, and `--after` cannot tell whether `rollout_succeeded` preceded or followed `limit` in the lost log. So a recovery no longer derives the events of finished rollouts again: the `gap` stands for them. An unfinished one continues under IDs that name the recovery. An ID thus has one index, and a lost one is an error instead of a wrong cut. That deleted the search for events that the file lacks.
 
-1. `publish`, `rollout_succeeded`, `limit`. The follower stops, and every tracker loses its disk.
-2. `publish`, `limit`. The follower stops, the rollout succeeds, and every tracker loses its disk.
-
-Both leave the same records, the same releases on the servers, and the same argument of `--after`. The first must omit `rollout_succeeded`, and the second must print it. Only the lost logs had the order.
-Likewise, `--after` with the ID of `rollout_succeeded` does not show whether `limit` was printed. To print it in any case would repeat it at each poll of a reader that is up to date.
-`TestFollowerThatResumesIntoAPipeSkipsARolloutEventThatIsDerivedAgain` and `TestFollowerThatResumesIntoAPipeOmitsNoRestoredCommand` are expected failures. They show the cut, not the loss of the disks.
-
-**Tests.** `TestResumedFollowerSkipsARolloutEventThatIsDerivedAgain`, now with real processes and the manual's command; `TestResumedFollowerAddsOnlyTheEventsAfterTheStartOfItsFile`.
+**Tests.** `TestEventsListRolloutsAndTheGapAfterTheLossOfEveryLog`, `TestEventOfARolloutThatPrecedesARecoveryHasANewID`, `TestFollowerResumesOnAnEmptiedTracker`.

@@ -1,4 +1,4 @@
-# A revoked node overrode its tombstone at an emptied tracker (partly open)
+# A revoked node overrode its tombstone at an emptied tracker
 
 **Found by.** A model, as an independent tester, with real processes.
 
@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Open.** A second tester restarted that server while it alone reached the emptied tracker. Its departure and its registration raise the entry's generation above the tombstone's, before the tracker knows the revocation. No fix was implemented. To restore an older tombstone when a revoked session closes would also remove a node that had joined again with a new certificate, and was revoked later: an entry does not name its certificate.
+**Second fix.** Another tester restarted that server while it alone reached the emptied tracker. Its departure and its registration raised the entry's generation above the tombstone's. A removal now advances the generation by 65,536, so only a tracker that has the tombstone can add the name again. That covers a tracker that is cut off too, which a rule about emptied disks would not.
 
-**Tests.** `TestRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker`. `TestRestartedRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker` is an expected failure.
+**Tests.** `TestRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker`, `TestRestartedRevokedNodeOverridesNoTombstoneAtAnEmptiedTracker`.

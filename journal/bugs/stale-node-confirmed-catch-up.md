@@ -10,7 +10,7 @@
 
 **Rejected or failed.** The first version still confirmed in the pass that admitted a node with a record, before its membership table had arrived. `TestConfirmationOfAnEmptyLedgerEndsWithTheFirstRecord` found that. A tester then showed that an emptied server counted as intact once it had copied an old record from a peer. It now tells the trackers of its loss, and keeps the file `records/unconfirmed`, until a record is confirmed (`TestEmptiedServerThatHasCopiedARecordIsNotIntact`). Merely having a leader was not enough either: a follower whose disk had just hung confirmed its stale ledger (`TestFollowerWithAHungDiskConfirmsNoCatchUp`). Taking every empty disk as lost was too strict: a site that was cut from the tracker before the first command never activated. A disk counts as new if its node has seen most of the fleet without a record.
 
-**Cost and limits.** A restarted server that reaches neither a working tracker nor most servers does not activate. Without trackers, a restart makes up to one connection to each of half of the servers. Restored servers needed [another fix](restored-server-counted-as-intact.md).
+**Cost and limits.** A restarted server that reaches neither a working tracker nor most servers does not activate. Without trackers, a restart makes up to one connection to each of half of the servers. Restored servers needed another fix.
 
 **Tests.** `catchup_test.go` in `agent` and `confirmation_test.go` in `tracker` fail with the rules disabled. `TestOneCaughtUpRackPeerSufficesInAnIsolatedRack` had required the bug.
 

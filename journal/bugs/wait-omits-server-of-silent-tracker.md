@@ -16,4 +16,4 @@
 
 **Tests.** `TestWaitNamesTheCutOffTrackerOfANewServer`, with a real partition; `TestWaitNamesATrackerThatDidNotAnswer`.
 
-**Still open.** On paper, `--wait` could await every member that times out, and omit only those that refuse connections. But a cut-off member and one whose host is off are alike, so one lost host would block every deployment. `TestWaitNamesATrackerThatDidNotAnswer` is an expected failure again.
+**With the durable log.** The log decides who is a member, and a tracker confirms a server's switch only after it has committed that server's registration. So a tracker that commits a later command knows every server that one has let switch, and the omitted server has not joined yet (`TestWaitAwaitsAServerWhoseOnlyTrackerIsCutOffAfterItsFirstSwitch`). The argument above still holds for that server. A new server that reaches no working tracker can still switch on a confirmation that its peers relay, and no wait knows it until it registers.

@@ -50,7 +50,7 @@ func (w *holderWait) waitForReread(ctx context.Context, trackers snapshotWatcher
 
 // rollbackRereads tracks the rereads that precede the commit of one rollback.
 type rollbackRereads struct {
-	isVerified map[manifest.Digest]bool
+	verifiedAt map[manifest.Digest]time.Time
 	pending    []*record.Release // the contents that the last checkVerified has found unverified
 	position   record.Position   // the retention position of the channel at that call
 
@@ -62,7 +62,7 @@ type rollbackRereads struct {
 
 // checkVerified returns errDeferred unless verifyRollbackCopies has succeeded for each of contents. channel is about to select them.
 func (r *rollbackRereads) checkVerified(channel *channelEdit, contents []*record.Release) error {
-	r.pending = slices.DeleteFunc(slices.Clone(contents), func(content *record.Release) bool { return r.isVerified[content.ManifestDigest] })
+	r.pending = slices.DeleteFunc(slices.Clone(contents), func(content *record.Release) bool { return !r.verifiedAt[content.ManifestDigest].IsZero() })
 	if len(r.pending) == 0 {
 		return nil
 	}
@@ -71,8 +71,8 @@ func (r *rollbackRereads) checkVerified(channel *channelEdit, contents []*record
 
 // deferChange returns errDeferred for an edit of channel that began at startTime.
 func (r *rollbackRereads) deferChange(channel *channelEdit, startTime time.Time) error {
-	if r.position = getRetentionPosition(channel.Channel); r.isVerified == nil {
-		r.isVerified, r.initial, r.startPosition, r.startTime = map[manifest.Digest]bool{}, channel.Channel, channel.next.Position, startTime
+	if r.position = getRetentionPosition(channel.Channel); r.verifiedAt == nil {
+		r.verifiedAt, r.initial, r.startPosition, r.startTime = map[manifest.Digest]time.Time{}, channel.Channel, channel.next.Position, startTime
 		r.startPosition.Sequence, r.startPosition.Nonce = r.startPosition.Sequence-1, math.MaxUint64
 	}
 	return errDeferred
@@ -84,11 +84,10 @@ func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, reread
 	defer o.progress.showStatus(func() string {
 		return fmt.Sprintf("Waiting for a holder to reread release %q (--skip-rehash omits this)", name)
 	})()
-	snapshot := o.fetchCurrentSnapshot(ctx, func(*fleetstatus.Snapshot) bool { return true }) // If it is nil, findIntactCopy waits for one.
 	for _, content := range rereads.pending {
-		wait := &holderWait{channel: o.channel, release: content, position: rereads.position, snapshot: snapshot}
+		wait := &holderWait{channel: o.channel, release: content, position: rereads.position}
 		if err := o.findIntactCopy(ctx, wait); err == nil {
-			rereads.isVerified[content.ManifestDigest] = true
+			rereads.verifiedAt[content.ManifestDigest] = time.Now()
 		} else if isStillNeeded(content) {
 			return addVariantName(content.Variant, err)
 		}
@@ -141,10 +140,8 @@ func isSelectedByPublication(initial, current record.Channel, release *record.Re
 
 // findIntactCopy asks the reachable holders to reread, origins first, until one is intact.
 func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait) error {
-	if wait.snapshot == nil || !slices.ContainsFunc(wait.snapshot.ListChannelHolders(o.channel, wait.release.ManifestDigest), wait.hasCurrentReport) {
-		if err := wait.run(ctx, o.trackers); err != nil {
-			return err
-		}
+	if err := wait.run(ctx, o.trackers); err != nil {
+		return err
 	}
 	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PrecedesRollback: true}
 	search := &copySearch{

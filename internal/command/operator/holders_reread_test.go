@@ -189,7 +189,7 @@ func TestRollbackRereadsATargetThatWasActiveAtItsStart(t *testing.T) {
 	model.publishRelease(t, "v2", false)
 	require.ErrorIs(t, checkVerified(target), errDeferred)
 	require.Nil(t, findLaterRelease(rereads.initial, model.getChannel(), rereads.startPosition, "v1"))
-	rereads.isVerified[target.ManifestDigest] = true
+	rereads.verifiedAt[target.ManifestDigest] = time.Now()
 	require.NoError(t, checkVerified(target))
 	model.publishRelease(t, "fix", false)
 	require.True(t, isNamed(findLaterRelease(rereads.initial, model.getChannel(), rereads.startPosition, "v1"), "fix"))

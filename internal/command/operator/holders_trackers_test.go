@@ -73,8 +73,8 @@ func TestRollbackVerifiesNoCopyWithoutATracker(t *testing.T) {
 	operator, err := New(Config{Credentials: credentialstest.NewFleet(t).Operator, Trackers: []string{"127.0.0.1:0"}, Progress: io.Discard})
 	require.NoError(t, err)
 	defer operator.Close()
-	rereads := &rollbackRereads{isVerified: map[manifest.Digest]bool{}, pending: []*record.Release{fleetstatustest.NewRelease("v1", 1)}, startTime: time.Now()}
+	rereads := &rollbackRereads{verifiedAt: map[manifest.Digest]time.Time{}, pending: []*record.Release{fleetstatustest.NewRelease("v1", 1)}, startTime: time.Now()}
 	err = operator.verifyRollbackCopies(t.Context(), "v1", rereads, func(*record.Release) bool { return true })
 	require.ErrorContains(t, err, `no tracker has listed the holders of release "v1"`)
-	require.Empty(t, rereads.isVerified)
+	require.Empty(t, rereads.verifiedAt)
 }

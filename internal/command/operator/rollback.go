@@ -49,6 +49,11 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 				return err
 			}
 		}
+		for _, content := range contents { // A holder that has just reread a listed release keeps it.
+			if channel.IsRetained(release) && time.Since(rereads.verifiedAt[content.ManifestDigest]) < holderTimeout {
+				checks[content.Variant] = rereads.position
+			}
+		}
 		if contents, err = o.checkContentsHeld(ctx, channel, release, contents, checks, isStillNeeded); err != nil {
 			return err
 		}
