@@ -26,7 +26,7 @@ type Index struct {
 	ids             map[string]bool
 	commandSuffixes map[string]bool
 	rollouts        map[rolloutKey]rolloutSummary
-	oldest, newest  *Event
+	newest          *Event
 }
 
 // NewIndex returns the Index of no event.
@@ -37,12 +37,6 @@ func NewIndex() *Index {
 // HasEvent reports whether an event with the subject of id has been added.
 func (x *Index) HasEvent(id string) bool { return x.ids[GetSubject(id)] }
 
-// IsEmpty reports whether no event has been added.
-func (x *Index) IsEmpty() bool { return x.newest == nil }
-
-// GetOldest returns the first event by CompareEvents, or nil.
-func (x *Index) GetOldest() *Event { return x.oldest }
-
 // AddEvent does nothing if x has an event with the same subject.
 func (x *Index) AddEvent(event *Event) (isNew bool) {
 	if x.HasEvent(event.ID) {
@@ -50,9 +44,6 @@ func (x *Index) AddEvent(event *Event) (isNew bool) {
 	}
 	if x.ids[GetSubject(event.ID)] = true; x.newest == nil || CompareEvents(event, x.newest) > 0 {
 		x.newest = event
-	}
-	if x.oldest == nil || CompareEvents(event, x.oldest) < 0 {
-		x.oldest = event
 	}
 	if event.Type == TypeCommand {
 		_, suffix, _ := strings.Cut(event.ID, "-")

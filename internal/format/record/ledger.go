@@ -40,7 +40,6 @@ type Ledger struct {
 	acceptMutex sync.Mutex // serializes writers; readers never wait for the disk
 	// allowsUnstored is set by AllowUnstored.
 	allowsUnstored bool
-	beforeStore    func()  // may be nil
 	maxSize        int     // see LimitSize
 	patchBase      *Record // the last of ledgerSnapshot.lastWhole that was used, so that Entry.Load finds it in memory
 	leases         leaseTable

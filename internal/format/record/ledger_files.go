@@ -170,9 +170,6 @@ func (l *Ledger) storeNewest(stored *Record) (entry *Entry, err error) {
 
 // writeEntry uses the reserve file on a full disk.
 func (l *Ledger) writeEntry(entry *Entry) error {
-	if l.beforeStore != nil {
-		l.beforeStore()
-	}
 	return durable.WriteFileWithReserve(l.buildPath(entry.Position), filepath.Join(l.directory, reserveFileName), entry.encoded, recordFileMode)
 }
 

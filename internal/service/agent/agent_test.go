@@ -77,7 +77,6 @@ func (a *testAgent) start(config Config) {
 
 // catchUp has the effects of gossip.catchUp, so that the next start does not count as a restore.
 func (a *testAgent) catchUp() {
-	a.gossip.continuity.MarkConfirmed()
 	close(a.gossip.recordConfirmed)
 }
 

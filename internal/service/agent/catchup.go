@@ -38,7 +38,6 @@ func (g *gossip) catchUp(ctx context.Context) {
 	}
 	if ctx.Err() == nil {
 		close(g.recordConfirmed)
-		g.continuity.MarkConfirmed()
 	}
 	if hadRecord && time.Since(startedAt) > slowCatchUpTime {
 		for _, peer := range g.peers.selectPeriodicTargets() {

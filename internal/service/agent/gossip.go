@@ -68,17 +68,15 @@ type gossip struct {
 
 	// catchUp closes caughtUp, and recordConfirmed once it has caught up with a record in the ledger.
 	caughtUp, recordConfirmed chan struct{}
-	continuity                *record.Continuity
 	hasLoggedConflict         atomic.Bool
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
 }
 
-// newGossip returns a gossip without callPeer, confirm and listUnlistedPeers. Call it before the ledger can receive a record.
+// newGossip returns a gossip without callPeer, confirm and listUnlistedPeers.
 func newGossip(ledger *record.Ledger, session trackerSession, peers *peerDirectory, logger *slog.Logger) *gossip {
 	return &gossip{
 		ledger: ledger, session: session, peers: peers, logger: logger, caughtUp: make(chan struct{}), recordConfirmed: make(chan struct{}),
-		continuity: ledger.TrackContinuity(),
 	}
 }
 

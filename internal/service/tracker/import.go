@@ -24,8 +24,8 @@ func (t *Tracker) importFiles() (*trackergroup.Import, error) {
 	if err != nil {
 		return nil, err
 	}
-	continuity := t.ledger.TrackContinuity()
-	if controller := &state.Controller.State; state.Head != nil && (controller.Version == 0 || continuity.HasStartedStale) {
+	isRestored := t.ledger.DetectRestore()
+	if controller := &state.Controller.State; state.Head != nil && (controller.Version == 0 || isRestored) {
 		*controller = controller.MarkIncomplete()
 		controller.Version = 0 // The state of any other member supersedes it.
 	}
@@ -35,7 +35,7 @@ func (t *Tracker) importFiles() (*trackergroup.Import, error) {
 	}
 	mountID, _ := os.ReadFile(filepath.Join(directory, mountFileName)) // An unreadable file matches no mount.
 	return &trackergroup.Import{
-		State: state, IsIntact: bytes.Equal(mountID, storage.IdentifyMount(directory)) && !continuity.HasStartedEmpty && !continuity.HasStartedStale,
+		State: state, IsIntact: bytes.Equal(mountID, storage.IdentifyMount(directory)) && !t.ledger.IsUnconfirmed() && !isRestored,
 		RemoveFiles: func() {
 			for _, name := range []string{controllerFileName, attemptFileName, eventlog.ImportedFileName, mountFileName, "ballot.pb", "probe"} {
 				_ = os.Remove(filepath.Join(directory, name)) // Nothing reads a remaining file while the log exists.
