@@ -59,7 +59,7 @@ type host struct {
 }
 
 // newWorld returns a fleet of three trackers, in which every server runs the release "v1". Server 2 of rack 1 is called r1-2.
-func newWorld(t *testing.T, seed uint64, configure func(*agentstate.Config), rackSizes ...int) *world {
+func newWorld(t *testing.T, seed uint64, configure func(*agentstate.Config), rackSizes ...int) *world { //nolint:unparam // A test may select its seed.
 	t.Helper()
 	return newWorldWithoutRelease(t, seed, configure, rackSizes...).publishFirstRelease()
 }
