@@ -28,7 +28,33 @@ A property test checks the bound for random intervals.
   Leases from every server cost a connection each. So the origin asks the trackers once a second whether a server still downloads it.
   An open replica cannot be evicted, and would make `publish` fail on a small disk, so the release is served closed, as cache, with its delta coders.
 - **Grants.** Two more ways to starve: a newer grant cancelled the running hook, and slots went to the servers in a fixed order.
-- **Plans.** A replaced plan has neither steps nor a rollback any more, so its release is never finished. A stream of `deploy` commands can still starve; that is the price of safety.
+
+### Plans
+
+A replaced plan has neither steps nor a rollback any more, so no server may finish its release. A stream of `deploy` commands therefore activated nothing.
+
+| Design | Why not, or why |
+|---|---|
+| Servers pin a release with a plan | It reaches servers without its bakes, and nothing rolls it back. |
+| The record holds a queued plan, which the controller starts | It needs no running command. But the active release would change without a signed record in a second way, for every reader of a record. |
+| The command delays its commit | Its release is not durable meanwhile, and the waiting commands race when the plan ends, so the oldest can win. |
+| **The command stages its release, waits, and then commits its plan** | Built. The newest replaces the staged one, and a rollback withdraws it, by rules that existed. The servers and the controller are unchanged. |
+
+As for `publish`, the first replacement overtakes at once, and only a rollout that has overtaken or waited is pinned. Without `Plan.HasWaited`, every second plan would be overtaken, with a staleness of three transfers.
+A plan that has failed, is paused or has stalled for 10 s delays nothing, since the next `deploy` is then probably its fix.
+
+### The first download of a stream
+
+The longest time without an activation is 1.9 floors in the review's case, whose generic limit is 1.3. The second release arrives after 0.75 floors, and overtakes the first.
+**That limit conflicts with overtaking at once**, since a server cannot tell that release from a single urgent fix. By arithmetic:
+
+| Rule | Longest time without an activation, in transfers | Delay of an urgent fix |
+|---|---|---|
+| **Overtake at once** | Up to 2 | None |
+| Finish a download that is 70% complete | 1 in that case, but up to 1.7 at a shorter interval | Up to 0.3 transfers, and the hooks of the release that it fixes |
+| Finish one that is 23% complete | 1.23, which is 1.3 floors | Up to 0.77 transfers, and those hooks |
+
+Either threshold also activates a release whose fix is already published. The staleness meets its target without one.
 
 ## Results
 
@@ -45,11 +71,15 @@ Measured once each, with 25 MB, 50 Mbit uplinks (a floor of 4 s, a transfer of 4
 | The same, once that server joins its rack's release (load average 250) | | 2.25; the new server is active 3.4 s after its start | 2.1 |
 | `operations/release-stream`: 3 sites, one rack at half rate | | 2.41 in the others | |
 
+With `deploy --bake 0s` in the first row, old (`575d27ee`) and new alternately, three times each, under a load of 50 to 330: 9.45, 9.52 and 9.50 floors, with nothing active before the last release;
+then 2.20, 2.25 and 2.20, with 8 of 12 plans finished. Each uplink carried 9.3 to 9.4 copies in both.
+
 Each uplink carried 1.04 to 1.07 copies for each activation, besides the one overtaken download.
 
 ## Costs
 
-A second urgent fix waits for the first, and for its hook.
+A second urgent fix waits for the first, and for its hook. Under `deploy` it waits for the bakes too, unless it passes `--replace`, and its command must keep running.
+A plan ends with its slowest rack, so in a stream of plans that rack sets the staleness of all.
 The first activation of a stream takes up to two transfers, because of the overtaken one: 15.2 s with a floor of 8 s in the review's case, and then one every 8.6 s. Its 11 replaced commands still end as `superseded`.
 
 A rack can carry two releases for one round in two cases, neither of which was measured. A server starts when its rack's release has left the record's past rollouts.
