@@ -37,9 +37,10 @@ A replaced plan has neither steps nor a rollback any more, so no server may fini
 |---|---|
 | Servers pin a release with a plan | It reaches servers without its bakes, and nothing rolls it back. |
 | The record holds a queued plan, which the controller starts | It needs no running command. But the active release would change without a signed record in a second way, for every reader of a record. |
-| The command delays its commit | Its release is not durable meanwhile, and the waiting commands race when the plan ends, so the oldest can win. |
-| **The command stages its release, waits, and then commits its plan** | Built. The newest replaces the staged one, and a rollback withdraws it, by rules that existed. The servers and the controller are unchanged. |
+| The command stages its release, waits, and then commits its plan | Built, in commit `89aefb8b`, with a staleness of 2.20 to 2.25 floors. Recorded histories showed that `deploy` then took effect twice: one that timed out had discarded another staged release, and left its own. |
+| **The command uploads, waits, and then commits** | One record, as before. The servers and the controller are unchanged. |
 
+The waiting commands all commit when the plan ends, so the oldest could win. Each therefore waits for one rollout only, and a later one replaces it. It also leaves 250 ms to each later publication, so that this is rare.
 As for `publish`, the first replacement overtakes at once, and only a rollout that has overtaken or waited is pinned. Without `Plan.HasWaited`, every second plan would be overtaken, with a staleness of three transfers.
 A plan that has failed, is paused or has stalled for 10 s delays nothing, since the next `deploy` is then probably its fix.
 
@@ -78,7 +79,7 @@ Each uplink carried 1.04 to 1.07 copies for each activation, besides the one ove
 
 ## Costs
 
-A second urgent fix waits for the first, and for its hook. Under `deploy` it waits for the bakes too, unless it passes `--replace`, and its command must keep running.
+A second urgent fix waits for the first, and for its hook. Under `deploy` it waits for the bakes too, unless it passes `--replace`, and its command must keep running. Each waiting upload takes space at the origin.
 A plan ends with its slowest rack, so in a stream of plans that rack sets the staleness of all.
 The first activation of a stream takes up to two transfers, because of the overtaken one: 15.2 s with a floor of 8 s in the review's case, and then one every 8.6 s. Its 11 replaced commands still end as `superseded`.
 

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -133,9 +134,11 @@ func TestStreamOfPlansStarvesNoServer(t *testing.T) {
 	fleet, gate := startFleetWithPinnedPlan(t, "")
 	replaced := startQueuedDeployment(t, fleet, 4)
 	newest := startQueuedDeployment(t, fleet, 5)
-	replaced.Wait().RequireFailure(t, 1, "superseded")
+	replaced.SendSignal(syscall.SIGSTOP) // so that the order of the commits does not depend on the load
 	gate.create(t)
 	newest.Wait().RequireSuccess(t)
+	replaced.SendSignal(syscall.SIGCONT)
+	replaced.Wait().RequireFailure(t, 1, "superseded")
 	require.Equal(t, []string{"v1", "v2", "v3", "v5"}, listActivatedReleases(fleet.Agents[0]))
 	require.Equal(t, []string{"v1", "v3", "v5"}, listActivatedReleases(fleet.Agents[1]))
 	require.Equal(t, "succeeded", fleet.listOutcomes()["v3"])
@@ -160,12 +163,30 @@ func TestRollbackWithdrawsAQueuedDeployment(t *testing.T) {
 	require.Equal(t, []string{"v1", "v1"}, fleet.listActiveReleases())
 }
 
+func TestLaterDeploymentReplacesAnEarlierOneThatHasWaitedWithIt(t *testing.T) {
+	t.Parallel()
+	fleet, gate := startFleetWithPinnedPlan(t, "")
+	earlier := fleet.StartCommand("deploy", WriteRelease(t, 4, smallSize), "--name", "v4", "--bake", "1h")
+	earlier.WaitForStderr("waits for the rollout of v3")
+	newest := startQueuedDeployment(t, fleet, 5)
+	newest.SendSignal(syscall.SIGSTOP)
+	gate.create(t)
+	earlier.WaitForStderr("is baking")
+	newest.SendSignal(syscall.SIGCONT)
+	newest.Wait().RequireSuccess(t)
+	earlier.Wait().RequireFailure(t, 1, "superseded")
+}
+
 func TestInterruptedDeploymentWaitsAgainUnlessItReplacesThePinnedPlan(t *testing.T) {
 	t.Parallel()
 	fleet, _ := startFleetWithPinnedPlan(t, "")
 	startQueuedDeployment(t, fleet, 4).Kill()
 	startQueuedDeployment(t, fleet, 4).Kill()
-	require.Contains(t, fleet.deployRelease("timed_out", "v4", "--timeout", "2s").Error, "its plan is not committed")
+	fleet.MustRun("publish", WriteRelease(t, 4, smallSize), "--name", "v4", "--stage", "--copies", "1")
+	staged := fleet.StartCommand("deploy", "--name", "v4")
+	staged.WaitForStderr("waits for the rollout of v3")
+	staged.SendSignal(syscall.SIGINT)
+	staged.Wait().RequireFailure(t, 130, "nothing was changed")
 	fleet.deployRelease("succeeded", "v4", "--step", "server=agent-1", "--replace", "--wait=false")
 	waitForRelease("v4", WriteRelease(t, 4, smallSize), fleet.Agents[0])
 }
@@ -178,4 +199,17 @@ func TestDeploymentDoesNotWaitForAStalledPlan(t *testing.T) {
 	fleet.deployRelease("succeeded", "v4", WriteRelease(t, 4, smallSize), "--step", "server=agent-2", "--bake", "0s", "--wait=false")
 	waitForRelease("v4", WriteRelease(t, 4, smallSize), fleet.Agents[1])
 	require.Equal(t, []string{"v1", "v4"}, listActivatedReleases(fleet.Agents[1]))
+}
+
+func TestWaitingDeploymentOutlastsAnEmptiedOrigin(t *testing.T) {
+	t.Parallel()
+	fleet, gate := startFleetWithPinnedPlan(t, "")
+	fleet.WaitUntilServers("holds v3", func(server ServerStatus) bool { return server.State != "downloading" })
+	queued := startQueuedDeployment(t, fleet, 4)
+	fleet.Origins[0].Kill()
+	fleet.Origins[0].EraseDataDirectory()
+	fleet.Origins[0].Start()
+	gate.create(t)
+	queued.Wait().RequireSuccess(t)
+	fleet.RequireActive(WriteRelease(t, 4, smallSize))
 }

@@ -18,7 +18,7 @@ type deployCommand struct {
 
 	planFlags
 
-	Replace bool `help:"Replace a running rollout even if that has itself overtaken or waited for another. Otherwise the release stays staged until that has ended."`
+	Replace bool `help:"Replace a running rollout even if that has itself overtaken or waited for another. Otherwise the command waits for its end."`
 	Wait    bool `default:"true" help:"Follow the plan to its end; if false, return once it is committed. Default: true."`
 
 	publicationFlags
@@ -75,7 +75,7 @@ func (d *deployment) deployRelease(ctx context.Context) error {
 		}
 		return d.environment.printResult(fmt.Sprintf("Dry run of release %s; nothing is changed.\n", d.Name), map[string]any{"channel": d.Channel, "release": d.Name, "is_dry_run": true})
 	case d.Source == "":
-		return d.deployStaged(ctx, false)
+		return d.followPlan(ctx, d.environment, d.operator, d.deployStaged)
 	}
 	request, err := d.buildRequest(d.Source, d.Credentials)
 	if request.Plan, request.ReplacesPinned = d.plan, d.Replace; err != nil {
@@ -84,17 +84,14 @@ func (d *deployment) deployRelease(ctx context.Context) error {
 	return d.runPublication(ctx, d.environment, d.operator, request, d.followPlan)
 }
 
-// deployStaged waits for a pinned rollout, and then commits and follows the plan. isQueued is set if the publication has found such a rollout.
-func (d *deployment) deployStaged(ctx context.Context, isQueued bool) error {
+// deployStaged is the rolloutStarter of a deployment without a source.
+func (d *deployment) deployStaged(ctx context.Context, operatorClient *operator.Operator) (*operator.Rollout, error) {
 	if !d.Replace {
-		hasWaited, err := d.operator.WaitForTurn(ctx, string(d.Name))
-		if d.plan.HasWaited = isQueued || hasWaited; err != nil {
-			return err
+		if err := operatorClient.WaitForTurn(ctx, string(d.Name), d.plan); err != nil {
+			return nil, err
 		}
 	}
-	return d.followPlan(ctx, d.environment, d.operator, func(ctx context.Context, operatorClient *operator.Operator) (*operator.Rollout, error) {
-		return operatorClient.DeployStaged(ctx, string(d.Name), d.plan, d.SkipRehash)
-	})
+	return operatorClient.DeployStaged(ctx, string(d.Name), d.plan, d.SkipRehash)
 }
 
 // followPlan is the rolloutFollower of a deployment.
@@ -102,9 +99,6 @@ func (d *deployment) followPlan(ctx context.Context, environment *environment, o
 	rollout, err := startRollout(ctx, environment, operatorClient, start)
 	if err != nil {
 		return err
-	}
-	if rollout.IsStaged {
-		return d.deployStaged(ctx, true)
 	}
 	if hasPlanFlags := d.Source != "" || len(d.Step) > 0; hasPlanFlags && !rollout.HasPlan(*d.plan) {
 		environment.warnf("release %q was already active without this plan, and its rollout continues unchanged", d.Name)

@@ -26,8 +26,6 @@ type channelEdit struct {
 	getSnapshot func() *fleetstatus.Snapshot
 	// plan, if set, is the one under which the command activates its release.
 	plan *record.Plan
-	// isQueued is set if the release of plan is only staged, since a pinned rollout precedes it.
-	isQueued bool
 	// treeDigest is that of the release which the command publishes, or zero.
 	treeDigest manifest.Digest
 }
@@ -145,17 +143,15 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 	release.SelectedPosition, release.VersionHash, release.SampleHash = position, 0, 0
 	switch {
 	case isInEffect:
-	case isPromoted && c.isQueued:
-		c.next.Action = record.ActionConfirm
 	case isPromoted && c.plan != nil:
 		c.selectStaged(position, release.SkipsRehash)
 		c.deployRelease(*c.Staged)
-	case c.plan != nil && !c.isQueued:
+	case c.plan != nil:
 		c.deployRelease(release)
 	case isPromoted:
 		c.selectStaged(position, release.SkipsRehash)
 		c.promoteStaged()
-	case isStaged, c.isQueued:
+	case isStaged:
 		if c.getSnapshot != nil && len(c.Canaries) > 0 {
 			if err := c.checkCanariesKnown(c.getSnapshot()); err != nil {
 				return err

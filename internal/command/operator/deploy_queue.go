@@ -1,21 +1,28 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/support/wakeup"
 )
 
 // A replaced plan has no steps, bakes or rollback any more, so no server may finish its release, and a stream of deploy
 // commands would activate nothing. Instead, a rollout that has overtaken or waited for another is pinned, as in package
-// supersession. A deployment stays staged until that has ended, and the next one replaces it there.
+// supersession, and a deployment delays its commit until that has ended. The last one of those that wait then wins.
 
-// maxStallTime is how long a deployment waits for a stalled rollout. It exceeds an election, and the start of a download.
-const maxStallTime = 10 * time.Second
+const (
+	// maxStallTime is how long a deployment waits for a stalled rollout. It exceeds an election, and the start of a download.
+	maxStallTime = 10 * time.Second
+	// commitTurnTime is how long a deployment that has waited leaves to each later publication, whose commit would replace its plan at once.
+	commitTurnTime = 250 * time.Millisecond
+)
 
 // isActivePinned reports whether the active release of channel has replaced an unfinished rollout, or has waited for one.
 func isActivePinned(channel record.Channel) bool {
@@ -39,55 +46,66 @@ func findPinnedRollout(snapshot *fleetstatus.Snapshot, channelName string) *flee
 	return status
 }
 
-// hasPinnedRollout reports whether a deployment must wait in channel, which is unedited. Without an answer of the trackers, WaitForTurn decides.
-func (o *Operator) hasPinnedRollout(ctx context.Context, channel *channelEdit) bool {
-	if !isActivePinned(channel.Channel) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
+// WaitForTurn returns once the pinned rollout that precedes the deployment of the release called name has ended, if there is one.
+// It then sets plan.HasWaited. It waits for no second rollout, which would be that of an earlier deployment that has waited too.
+func (o *Operator) WaitForTurn(ctx context.Context, name string, plan *record.Plan) error {
+	headCtx, cancel := context.WithTimeout(ctx, observationTimeout)
 	defer cancel()
-	snapshot, err := o.trackers.GetSnapshot(ctx)
-	return err != nil || findPinnedRollout(snapshot.WithState(*channel.next), o.channel) != nil
-}
-
-// WaitForTurn returns once no pinned rollout precedes the staged release called name, or that is no longer staged.
-// hasWaited is the value for record.Plan.HasWaited.
-func (o *Operator) WaitForTurn(ctx context.Context, name string) (hasWaited bool, err error) {
-	head, err := o.trackers.GetHead(ctx)
+	head, err := o.trackers.GetHead(headCtx)
 	if err != nil {
-		return false, fmt.Errorf("%w: %w", ErrUnchanged, err)
+		return nil //nolint:nilerr // The commit reports an outage.
 	}
 	state := head.Newest.GetState()
-	if channel := state.GetChannel(o.channel); !isNamed(channel.Staged, name) || !isActivePinned(channel) {
-		return false, nil
+	channel := state.GetChannel(o.channel)
+	isPending := isNamed(channel.Staged, name) || slices.ContainsFunc(channel.Publications, func(publication record.Publication) bool { return publication.ReleaseName == name })
+	if !isActivePinned(channel) || !isPending || isNamed(channel.Active, name) {
+		return nil
 	}
 	var options trackerclient.WatchOptions
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		options.OnOutage = func(error) {}
 	}
-	progressedAt := time.Now()
+	awaited, progressedAt := channel.Active, time.Now()
 	err = o.trackers.WatchSnapshots(ctx, options, func(snapshot *fleetstatus.Snapshot) (isDone bool, _ error) {
 		if snapshot.State.Position.Compare(state.Position) < 0 {
 			return false, nil
 		}
 		pinned := findPinnedRollout(snapshot, o.channel)
-		if pinned == nil || !isNamed(snapshot.State.GetChannel(o.channel).Staged, name) {
+		if channel = snapshot.State.GetChannel(o.channel); pinned == nil || pinned.Release.Position != awaited.Position {
 			return true, nil
 		}
-		if !hasWaited {
-			hasWaited = true
-			o.progress.printLinef("Release %s waits for the rollout of %s, since that has itself overtaken or waited for another. --replace ends that rollout instead.", name, pinned.ReleaseName)
+		if !plan.HasWaited {
+			plan.HasWaited = true
+			o.progress.printLinef("Release %s waits for the rollout of %s, since that has itself overtaken or waited for another. --replace ends that rollout instead.", name, awaited.Name)
 		}
 		if pinned.Condition.Kind != fleetstatus.ConditionStalled || !snapshot.HasLeader() {
 			progressedAt = time.Now()
 		}
 		return time.Since(progressedAt) > maxStallTime, nil
 	})
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
+	if err == nil && plan.HasWaited {
+		wakeup.Sleep(ctx, commitTurnTime*time.Duration(countLaterPublications(channel, name)))
 	}
-	if err != nil {
-		return hasWaited, fmt.Errorf("release %q is staged, and its plan is not committed; repeat the command: %w", name, err)
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+		return fmt.Errorf("%w: %w; was waiting for the rollout of release %q", ErrUnchanged, err, awaited.Name)
 	}
-	return hasWaited, nil
+	return nil
+}
+
+// waitForTurn is Operator.WaitForTurn after the upload, which the origin may lose meanwhile. confirmVariants covers the variants.
+func (p *publisher) waitForTurn(ctx context.Context) error {
+	if err := p.operator.WaitForTurn(ctx, p.request.Name, p.request.Plan); err != nil || !p.request.Plan.HasWaited || len(p.variants) > 0 {
+		return err
+	}
+	return p.confirmCopy(ctx)
+}
+
+// countLaterPublications returns the number of publications that follow the last one of the release called name, or all without one.
+func countLaterPublications(channel record.Channel, name string) (count int) {
+	for _, publication := range channel.Publications {
+		if count++; publication.ReleaseName == name {
+			count = 0
+		}
+	}
+	return count
 }

@@ -35,7 +35,7 @@ type PublishRequest struct {
 	AllowsUnmatched bool
 	// Plan, if set, is the one under which the release is activated. The commit sets its position and its fallback.
 	Plan *record.Plan
-	// ReplacesPinned commits Plan even during a pinned rollout. Otherwise the release is then only staged: see WaitForTurn.
+	// ReplacesPinned commits Plan even during a pinned rollout. Otherwise Operator.WaitForTurn precedes the commit.
 	ReplacesPinned bool
 	// AllowsEviction lets the command delete retained releases if no origin has room otherwise: with publisher credentials, only those of their channel.
 	AllowsEviction bool
@@ -196,6 +196,9 @@ func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelC
 		part.workers.Go(func() { part.findUploadBase(ctx) })
 		return part.uploadRelease(ctx)
 	})
+	if err == nil && p.request.Plan != nil && !p.request.ReplacesPinned {
+		err = p.waitForTurn(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -118,7 +118,6 @@ func (r *reservation) commitRelease(ctx context.Context, release record.Release,
 			return channel.explainEnd(r.position, release.Name)
 		}
 		discarded, channel.isLapsed, channel.plan = channel.Staged, isLapsed, request.Plan
-		channel.isQueued = request.Plan != nil && !request.ReplacesPinned && r.operator.hasPinnedRollout(ctx, channel)
 		channel.getSnapshot = func() *fleetstatus.Snapshot {
 			if snapshot == nil {
 				snapshot = r.operator.waitForCanaryReports(ctx, channel)
