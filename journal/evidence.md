@@ -57,6 +57,8 @@ The aim of 2,000 lines is missed: with later fixes there are 3,700, of which 2,8
 | `linked.go` | 40 | A disk whose `current` is newer than its state must not go back. |
 | `moves.go` | 40 | A signed record of a released version can have moves, and no migration can sign another. Without them, a canary goes back at the upgrade. |
 
+Each seeded test of `test/control` passes with 300 seeds, including that with two channels.
+
 ## Wrong guesses
 
 - **Dropping the entries at the success.** It made the state small, but a restored, cordoned server then ran the hook of its old release (`TestRestoreRunsNoHookOfAReplacedRelease`). They now stay unchanged, so the success is a small log entry anyway.

@@ -72,8 +72,16 @@ Measured once each, with 25 MB, 50 Mbit uplinks (a floor of 4 s, a transfer of 4
 | The same, once that server joins its rack's release (load average 250) | | 2.25; the new server is active 3.4 s after its start | 2.1 |
 | `operations/release-stream`: 3 sites, one rack at half rate | | 2.41 in the others | |
 
-With `deploy --bake 0s` in the first row, old (`575d27ee`) and new alternately, three times each, under a load of 50 to 330: 9.45, 9.52 and 9.50 floors, with nothing active before the last release;
-then 2.20, 2.25 and 2.20, with 8 of 12 plans finished. Each uplink carried 9.3 to 9.4 copies in both.
+Streams of `deploy --bake 0s`, measured in the same setting. The first two rows of figures alternated under a load of 50 to 330; the others ran later, under 350 to 650.
+
+| Design | Stream | Staleness in floors |
+|---|---|---|
+| `575d27ee` | 12 releases, 0.75 floors apart | 9.45, 9.52, 9.50: nothing before the last |
+| Staging | The same | 2.20, 2.25, 2.20 |
+| Waiting, where a command that arrived just after a plan's end superseded the waiting ones, and was not pinned | The same | 2.12, 2.75, 2.87 |
+| Waiting, now | The same | 2.05, 2.07, 2.35, which is up to 2.2 transfers |
+| | 30 releases, 0.2 floors apart | 2.37 |
+| | 20 releases, 0.4 floors apart; one hook of 0.1 s at a time | 2.65: two transfers and the rack's hooks |
 
 Each uplink carried 1.04 to 1.07 copies for each activation, besides the one overtaken download.
 

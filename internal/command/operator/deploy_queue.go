@@ -65,7 +65,9 @@ func (o *Operator) WaitForTurn(ctx context.Context, name string, plan *record.Pl
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		options.OnOutage = func(error) {}
 	}
-	awaited, progressedAt := channel.Active, time.Now()
+	awaited, progressedAt, isWaiting := channel.Active, time.Now(), false
+	// Even if that rollout has just ended, this deployment supersedes those that have waited for it.
+	plan.HasWaited = len(channel.Publications) > 0 && channel.Publications[0].ReleaseName != name
 	err = o.trackers.WatchSnapshots(ctx, options, func(snapshot *fleetstatus.Snapshot) (isDone bool, _ error) {
 		if snapshot.State.Position.Compare(state.Position) < 0 {
 			return false, nil
@@ -74,8 +76,8 @@ func (o *Operator) WaitForTurn(ctx context.Context, name string, plan *record.Pl
 		if channel = snapshot.State.GetChannel(o.channel); pinned == nil || pinned.Release.Position != awaited.Position {
 			return true, nil
 		}
-		if !plan.HasWaited {
-			plan.HasWaited = true
+		if !isWaiting {
+			isWaiting, plan.HasWaited = true, true
 			o.progress.printLinef("Release %s waits for the rollout of %s, since that has itself overtaken or waited for another. --replace ends that rollout instead.", name, awaited.Name)
 		}
 		if pinned.Condition.Kind != fleetstatus.ConditionStalled || !snapshot.HasLeader() {
@@ -83,7 +85,7 @@ func (o *Operator) WaitForTurn(ctx context.Context, name string, plan *record.Pl
 		}
 		return time.Since(progressedAt) > maxStallTime, nil
 	})
-	if err == nil && plan.HasWaited {
+	if err == nil && isWaiting {
 		wakeup.Sleep(ctx, commitTurnTime*time.Duration(countLaterPublications(channel, name)))
 	}
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {

@@ -36,7 +36,7 @@ type Plan struct {
 	Fallback *Release
 	// RollsBack is the operator's consent to a rollback to Fallback if the plan fails.
 	RollsBack bool
-	// HasWaited is set if the deployment has waited for another rollout, so that the next one waits for it.
+	// HasWaited is set if the deployment has waited for another rollout, or supersedes one that may have, so that the next one waits for it.
 	HasWaited bool
 }
 
