@@ -19,7 +19,7 @@ const (
 	// maxDelayedFrameCount bounds the frames in one queue, and the queue of a tap device.
 	maxDelayedFrameCount = 1 << 14
 	// delayQueueCount is the number of writers in one direction. A write runs the rest of the frame's path,
-	// which saturates one thread at a few hundred Mbit/s. Each pair of hosts keeps to one writer.
+	// which saturates one thread at a few hundred Mbit/s. Each connection keeps to one writer.
 	delayQueueCount = 7
 	// jitterInterval is the time between two independent values of a varying delay. It exceeds any jitter, so frames keep their order.
 	jitterInterval = 200 * time.Millisecond
@@ -120,7 +120,7 @@ func (l *delayLine) forwardFrames(source, destination *os.File, model delayModel
 			if err != nil {
 				break
 			}
-			queue := queues[crc32.ChecksumIEEE(buffer[addressesOffset:][:addressesBytes])%delayQueueCount]
+			queue := queues[crc32.ChecksumIEEE(buffer[addressesOffset:sequenceOffset])%delayQueueCount]
 			now := time.Now()
 			dueAt := now.Add(model.computeDelay(now))
 			loss.applyLoss(buffer[:size], func(data []byte) { queue <- delayedFrame{data, dueAt} })
