@@ -3,11 +3,13 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/delta"
 )
@@ -71,6 +73,10 @@ func (p *publisher) planDelta(ctx context.Context, plan *deltaPlan) {
 		plan.reason = "the servers hold no earlier release; " + stagingAdvice
 		return
 	}
+	if !slices.ContainsFunc(candidates, p.mayBeUsefulBase) {
+		plan.reason = "the earlier releases are too small to serve as a base; " + stagingAdvice
+		return
+	}
 	planCtx, cancel := context.WithTimeout(ctx, deltaCallTimeout+plan.planner.GetSearchTimeout())
 	defer cancel()
 	compared := plan.planner.CompareCandidates(planCtx, candidates)
@@ -84,6 +90,12 @@ func (p *publisher) planDelta(ctx context.Context, plan *deltaPlan) {
 	if ctx.Err() == nil {
 		p.explainCandidates(plan, compared)
 	}
+}
+
+// mayBeUsefulBase reports whether a delta against the release with digest could save more time than its plan takes.
+func (p *publisher) mayBeUsefulBase(digest manifest.Digest) bool {
+	release := findManifest(p.start, digest)
+	return release == nil || release.SizeBytes >= min(minDeltaReleaseBytes, p.source.Layout.GetSizeBytes()/2)
 }
 
 // fetchServers returns the servers of the channel, or nil if no tracker answers soon.
