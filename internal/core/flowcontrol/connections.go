@@ -68,7 +68,7 @@ func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site)
 	}
 	period.minPathBytes = min(cmp.Or(period.minPathBytes, window.pathBytes), window.pathBytes)
 	elapsed, duration := sample.Time.Sub(period.start), minPeriod+2*roundTrip
-	if elapsed < duration {
+	if elapsed < duration && !c.meetsFirstLoss(sample) {
 		return
 	}
 	count, rate := c.GetCount(), float64(period.receivedBytes)/elapsed.Seconds()
@@ -82,15 +82,23 @@ func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site)
 	}
 }
 
+// meetsFirstLoss reports whether sample is the first to show heavy loss on a long path without a queue.
+func (c *ConnectionCounter) meetsFirstLoss(sample Sample) bool {
+	isLossy := sample.Sender.LossBytes > 0 && sample.Sender.LossBytes < lossyWindowSegmentCount*sample.SegmentBytes
+	isEmpty := sample.Delay.isLongPath() && sample.Delay.Queue == 0
+	return !c.hasMetLoss && isLossy && isEmpty
+}
+
 // selectCount ends a period in which the link carried rate bytes per second.
 func (c *ConnectionCounter) selectCount(sample Sample, rate float64, site *Site) int {
 	count, period := c.GetCount(), &c.period
 	if site == nil {
 		return count
 	}
-	// The window needs this many connections.
+	// The window needs this many connections. Its part for loss recovery needs none.
+	pathBytes := min(period.minPathBytes, rate*(maxRoundTripCount*sample.Delay.BaseRoundTrip+maxHostStall).Seconds())
 	countConnections := func(connectionBytes int) float64 {
-		return period.minPathBytes / float64(cmp.Or(connectionBytes, math.MaxInt))
+		return pathBytes / float64(cmp.Or(connectionBytes, math.MaxInt))
 	}
 	lossCount, bufferCount := countConnections(sample.Sender.LossBytes), countConnections(sample.Sender.WindowBytes)
 	neededCount := max(lossCount, bufferCount)

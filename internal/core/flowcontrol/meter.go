@@ -19,7 +19,8 @@ type ConnectionSample struct {
 	WindowBytes, CongestionBytes   int
 	SegmentBytes, SentSegmentCount int
 	// HasLoss counts once for any number of retransmissions, as it does for the congestion window.
-	HasLoss bool
+	HasLoss                 bool
+	RoundTrip, MinRoundTrip time.Duration
 }
 
 // ConnectionMeter measures what limits the connections of a sender. The zero value is ready for use.
@@ -30,15 +31,20 @@ type ConnectionMeter struct {
 	sampledAt                    time.Time
 }
 
-// AddSample records sample.
+// AddSample records sample. A loss beside a queue shows a full path, of which further connections would only take a larger share.
 func (m *ConnectionMeter) AddSample(now time.Time, sample ConnectionSample) {
 	m.windowBytes += (sample.WindowBytes - m.windowBytes) / sample.ConnectionCount
 	m.congestionBytes += (sample.CongestionBytes - m.congestionBytes) / sample.ConnectionCount
 	decay := math.Exp(-now.Sub(m.sampledAt).Seconds() / lossTimeConstant.Seconds())
 	m.segmentCount, m.lossCount = m.segmentCount*decay+float64(sample.SentSegmentCount), m.lossCount*decay
-	if m.segmentBytes, m.sampledAt = sample.SegmentBytes, now; sample.HasLoss {
+	if m.segmentBytes, m.sampledAt = sample.SegmentBytes, now; sample.HasLoss && sample.RoundTrip < sample.MinRoundTrip*5/4+maxHostStall {
 		m.lossCount++
 	}
+}
+
+// ShouldIgnoreLoss reports whether a connection with minRoundTrip needs a congestion control that ignores random loss, which limits CUBIC to a few Mbit/s on a long path.
+func (m *ConnectionMeter) ShouldIgnoreLoss(minRoundTrip time.Duration) bool {
+	return m.lossCount > 0 && minRoundTrip > maxHostStall
 }
 
 // GetWindowBytes returns SenderState.WindowBytes.

@@ -157,6 +157,9 @@ func (w *Window) computePathBounds(sample Sample) (lowest, highest float64) {
 	// This includes the queues that the acknowledgements meet, for which the data need not yield.
 	roundTrip := max(delay.RoundTrip-delay.Queue, delay.BaseRoundTrip)
 	lowest, highest = w.rate*delay.BaseRoundTrip.Seconds()/2, w.rate*(maxRoundTripCount*roundTrip+maxHostStall).Seconds()
+	if sample.Sender.LossBytes > 0 && delay.isLongPath() { // The bytes behind a lost segment fill half of the window.
+		highest *= 2
+	}
 	if delay.isLongPath() { // It starts no slower than plain TCP.
 		if highest += float64(initialSegmentCount * sample.SegmentBytes); w.rate == 0 {
 			lowest = highest

@@ -25,8 +25,6 @@ const (
 	maxExtraConnections = transport.MaxConnectionCount / 2
 	// firstConnectionTimeout covers one lost SYN of a link's first connection.
 	firstConnectionTimeout = 1500 * time.Millisecond
-	// From longPathRoundTrip, random loss limits a CUBIC connection to a few Mbit/s, so blocks use BBR. See journal/wide-area.md.
-	longPathRoundTrip = 10 * time.Millisecond
 )
 
 // role is the purpose of a connection.
@@ -69,9 +67,6 @@ func (c *connection) configureSocket(options Options) error {
 	case c.role == roleMessages:
 		return errors.Join(err, c.EnableArrivalTimes())
 	default:
-		if c.GetTCPState().MinRoundTrip >= longPathRoundTrip {
-			_ = c.SetCongestionControl("bbr") // Where the host refuses it, the link opens more connections.
-		}
 		return errors.Join(err, c.EnablePacing())
 	}
 }

@@ -196,9 +196,10 @@ func (l *Link) limitWriteTime(c *connection, byteCount int, write func() error) 
 
 // blockSizer derives the block size and the unsent limit of a connection from its TCP_INFO.
 type blockSizer struct {
-	sizeBytes int // a power of two, so that it rarely changes
-	updatedAt time.Time
-	state     transport.TCPState // at updatedAt
+	sizeBytes   int // a power of two, so that it rarely changes
+	updatedAt   time.Time
+	state       transport.TCPState // at updatedAt
+	hasTriedBBR bool
 }
 
 func (l *Link) updateBlockSize(c *connection, sendingCount int) error {
@@ -211,8 +212,14 @@ func (l *Link) updateBlockSize(c *connection, sendingCount int) error {
 	l.sender.meter.AddSample(time.Now(), flowcontrol.ConnectionSample{
 		ConnectionCount: sendingCount, WindowBytes: state.WindowBytes, CongestionBytes: state.CongestionBytes, SegmentBytes: state.SegmentBytes,
 		SentSegmentCount: int(state.SentSegmentCount - s.state.SentSegmentCount), HasLoss: state.RetransmissionCount != s.state.RetransmissionCount,
+		RoundTrip: state.RoundTrip, MinRoundTrip: state.MinRoundTrip,
 	})
+	needsBBR := !s.hasTriedBBR && l.options.IsRemote && l.sender.meter.ShouldIgnoreLoss(state.MinRoundTrip)
 	l.sender.mutex.Unlock()
+	if needsBBR {
+		s.hasTriedBBR = true
+		_ = c.SetCongestionControl("bbr") // Where the host refuses it, the link opens more connections.
+	}
 	s.state = state
 	roundTripCount := max(minBlockDuration.Seconds()/max(state.RoundTrip, time.Microsecond).Seconds(), 0.5)
 	byteCount := min(max(float64(min(state.WindowBytes, state.CongestionBytes))*roundTripCount, minBlockBytes), maxBlockBytes)
