@@ -41,6 +41,7 @@ type ConnectionCounter struct {
 	previousRate  float64
 	heldUntil     time.Time
 	hasMetLoss    bool
+	isLossLimited bool
 }
 
 // countPeriod accumulates the samples of one period.
@@ -52,8 +53,17 @@ type countPeriod struct {
 	minPathBytes            float64 // the least, since the rate follows a window a round trip later
 }
 
+// hasBacklog reports whether the sender has had a payload for most of the period that sample ends.
+func (p *countPeriod) hasBacklog(sample Sample) bool {
+	return 4*(sample.Sender.StarvedTime-p.startStarvedTime) < sample.Time.Sub(p.start)
+}
+
 // GetCount returns the number of connections.
 func (c *ConnectionCounter) GetCount() int { return max(1+c.extraCount, c.MinCount) }
+
+// IsLossLimited reports whether, in the last period, the sender had blocks to send, and its retransmissions
+// allowed it little more than the window, on a path that has long shown no queue.
+func (c *ConnectionCounter) IsLossLimited() bool { return c.isLossLimited }
 
 // AddSample follows Window.AddSample of the same sample. A link without probes has a zero window and a nil site.
 func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site) {
@@ -72,6 +82,8 @@ func (c *ConnectionCounter) AddSample(sample Sample, window *Window, site *Site)
 		return
 	}
 	count, rate := c.GetCount(), float64(period.receivedBytes)/elapsed.Seconds()
+	c.isLossLimited = period.hasBacklog(sample) && window.computePace(sample) == 1 &&
+		float64(count*cmp.Or(sample.Sender.LossBytes, MaxWindowBytes)) < 2*period.minPathBytes
 	nextCount := min(max(c.selectCount(sample, rate, site), 1+int(rate/maxConnectionRate), c.MinCount), MaxConnectionCount)
 	c.extraCount, c.previousCount, c.previousRate = nextCount-1, 0, rate
 	*period = countPeriod{start: sample.Time, startStarvedTime: sample.Sender.StarvedTime}
@@ -102,9 +114,8 @@ func (c *ConnectionCounter) selectCount(sample Sample, rate float64, site *Site)
 	}
 	lossCount, bufferCount := countConnections(sample.Sender.LossBytes), countConnections(sample.Sender.WindowBytes)
 	neededCount := max(lossCount, bufferCount)
-	hasBacklog := 4*(sample.Sender.StarvedTime-period.startStarvedTime) < sample.Time.Sub(period.start)
 	isEmpty := 2*period.emptyCount > period.sampleCount
-	isSaturated := hasBacklog && isEmpty && neededCount > windowMargin*float64(count)
+	isSaturated := period.hasBacklog(sample) && isEmpty && neededCount > windowMargin*float64(count)
 	// The rate also fails to rise while windows fall from their slow start. With MinCount, a link waits until they are small.
 	mayRevert := c.MinCount == 0 || neededCount > countConnections(initialSegmentCount*sample.SegmentBytes)
 	switch {

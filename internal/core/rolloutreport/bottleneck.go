@@ -26,6 +26,7 @@ const (
 	CauseCap          Cause = "cap"
 	CauseCPU          Cause = "cpu"
 	CauseOtherTraffic Cause = "other_traffic"
+	CauseLoss         Cause = "packet_loss"
 	CauseSlowRack     Cause = "slow_rack"
 	CauseSlowServers  Cause = "slow_servers"
 	CauseLocalCopy    Cause = "local_copy"
@@ -91,10 +92,12 @@ func (p *progress) findBottleneck(current *step, view *fleetstatus.Rollout, coun
 		return CauseCap, reachedCap
 	case !isTail && activity == timeuse.WaitingForCore: // A host that runs late also measures delay, so this precedes other traffic.
 		return CauseCPU, "the servers were waiting for a core"
-	case view.DescribeYielding() != "":
+	case isPacedByYielding(view, receivers):
 		return CauseOtherTraffic, view.DescribeYielding()
 	case isUploading && computeOriginFraction(view)-view.GetFraction() < minUploadLead:
 		return CausePublication, "the servers kept up with the upload from the publisher"
+	case p.isLossLimited:
+		return CauseLoss, "senders retransmitted on paths without a queue"
 	case view.SlowestRack != nil && (isTail || isFarBehind(view.SlowestRack, view)):
 		return CauseSlowRack, fmt.Sprintf("rack %s was behind the others", view.SlowestRack.Location)
 	case isTail:
@@ -106,6 +109,22 @@ func (p *progress) findBottleneck(current *step, view *fleetstatus.Rollout, coun
 	default:
 		return CauseNetwork, "the racks advanced together, and their servers were receiving pieces or waiting for them"
 	}
+}
+
+// isPacedByYielding reports whether at least half of the receivers that set the pace, which are those of
+// the slowest rack if there is one, are behind a link that yields to other traffic.
+func isPacedByYielding(view *fleetstatus.Rollout, receivers []*fleetstatus.Node) bool {
+	yieldingLinks := slices.DeleteFunc(slices.Clone(view.Links), func(link fleetstatus.Link) bool { return !link.IsYielding })
+	if view.SlowestRack != nil {
+		receivers = view.SlowestRack.Servers
+	}
+	yieldingCount := 0
+	for _, server := range receivers {
+		if slices.ContainsFunc(yieldingLinks, func(link fleetstatus.Link) bool { return canSupply(link.LinkID, server) }) {
+			yieldingCount++
+		}
+	}
+	return 2*yieldingCount >= len(receivers)
 }
 
 // isFarBehind reports whether rack needs more than minRackLag to reach the progress of the fleet.

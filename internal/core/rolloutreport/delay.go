@@ -42,7 +42,7 @@ var resources = []resource{
 	{cause: DelaySlowerMachine, activities: []timeuse.Activity{timeuse.WaitingForHook}},
 	{cause: DelayFault, activities: []timeuse.Activity{timeuse.Paused, timeuse.Unreachable, timeuse.WaitingForSource}},
 	{cause: DelayWaiting, activities: []timeuse.Activity{timeuse.WaitingForGrant, timeuse.WaitingForOperator, timeuse.WaitingForPublisher}},
-	{cause: DelayWaiting, activities: []timeuse.Activity{timeuse.Importing, timeuse.Receiving, timeuse.Serving, timeuse.WaitingForPieces, timeuse.WaitingForLease}, isNetwork: true},
+	{cause: DelayWaiting, activities: []timeuse.Activity{timeuse.Importing, timeuse.Retransmitting, timeuse.Receiving, timeuse.Serving, timeuse.WaitingForPieces, timeuse.WaitingForLease}, isNetwork: true},
 }
 
 // baseline is the typical server: the mean of the faster half of those that are done.
@@ -107,9 +107,21 @@ func (p *progress) explainDelay(server *serverProgress, typical baseline) (Delay
 		return found.cause, detail
 	case p.isBehindItsRack(server, typical.tolerance):
 		return DelaySlowerMachine, fmt.Sprintf("its port: %s more on transfers, and its rack had the pieces sooner", duration)
+	case 2*(p.findRackLossTime(server)-typical.times[timeuse.Retransmitting]) > excess.Sum():
+		return DelayWaiting, fmt.Sprintf("packet loss on the path to its rack: %s more on transfers", duration)
 	default:
 		return DelayWaiting, fmt.Sprintf("its rack's uplink or the path to it: %s more on transfers", duration)
 	}
+}
+
+// findRackLossTime returns the most milliseconds for which packet loss has limited one importer of server's rack.
+func (p *progress) findRackLossTime(server *serverProgress) (milliseconds int64) {
+	for _, peer := range p.Servers {
+		if peer.Location == server.Location {
+			milliseconds = max(milliseconds, peer.Times[timeuse.Retransmitting])
+		}
+	}
+	return milliseconds
 }
 
 // isBehindItsRack reports whether a rack peer had the whole release more than tolerance before server.

@@ -2,6 +2,7 @@ package rolloutreport
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/core/timeuse"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 // lateServer takes 10 s longer than the others, which import for 10 s.
@@ -58,6 +60,7 @@ func TestLastServerHasTheCauseOfItsDelay(t *testing.T) {
 		"slower machine: 10s more waiting for a core, or throttled":                           {rack: "r1", activity: timeuse.WaitingForCore},
 		"slower machine: its port: 10s more on transfers, and its rack had the pieces sooner": {rack: "r1", activity: timeuse.Importing},
 		"waiting: its rack's uplink or the path to it: 10s more on transfers":                 {rack: "r2", activity: timeuse.Importing},
+		"waiting: packet loss on the path to its rack: 10s more on transfers":                 {rack: "r2", activity: timeuse.Retransmitting},
 		"waiting: 10s more waiting for a grant or a confirmation":                             {rack: "r1", activity: timeuse.WaitingForGrant},
 		"more work: it received 2.0 MB instead of 1.0 MB":                                     {rack: "r1", activity: timeuse.Receiving, receivedBytes: v2.SizeBytes},
 		"fault: 10s more suspended for over a second":                                         {rack: "r1", activity: timeuse.Paused, isSilent: true},
@@ -79,7 +82,9 @@ func TestTimeUseEndsAtNinetyPercent(t *testing.T) {
 }
 
 func TestMeasuredActivityLimitsARollout(t *testing.T) {
-	for activity, expected := range map[timeuse.Activity]Cause{timeuse.Disk: CauseLocalCopy, timeuse.WaitingForCore: CauseCPU, timeuse.Importing: CauseNetwork} {
+	for activity, expected := range map[timeuse.Activity]Cause{
+		timeuse.Disk: CauseLocalCopy, timeuse.WaitingForCore: CauseCPU, timeuse.Importing: CauseNetwork, timeuse.Retransmitting: CauseLoss,
+	} {
 		tracker := newTestTracker(t)
 		for second := range int64(9) {
 			snapshot := newSnapshot(record.Channel{Active: v2}, fixture.WithDownload(v2, 1, 1))
@@ -87,6 +92,29 @@ func TestMeasuredActivityLimitsARollout(t *testing.T) {
 			tracker.observe(1, snapshot)
 		}
 		require.Equal(t, expected, tracker.listAll()[0].LimitedBy)
+	}
+}
+
+func TestOtherTrafficLimitsARolloutOnlyAtTheRacksThatSetItsPace(t *testing.T) {
+	for _, test := range []struct {
+		yieldingRacks []string
+		expected      Cause
+	}{{[]string{"r1"}, CauseNetwork}, {[]string{"r1", "r2"}, CauseOtherTraffic}} {
+		tracker := newTestTracker(t)
+		for range 9 {
+			snapshot := fixture.NewSnapshot(record.Channel{Active: v2})
+			for _, rack := range []string{"r1", "r2", "r3"} {
+				server := fixture.NewServer("ams/"+rack+"/a-"+rack, fixture.WithDownload(v2, 1, 1))
+				link := fleetstatus.NewIngressLinkID("", "ams", rack)
+				if slices.Contains(test.yieldingRacks, rack) {
+					server.Report.YieldingLinks = []fleetstatus.LinkID{link}
+				}
+				snapshot.Nodes = append(snapshot.Nodes, server)
+				snapshot.Links = append(snapshot.Links, &trackerpb.LinkCounter{Kind: string(link.Kind), From: link.From, To: link.To})
+			}
+			tracker.observe(1, snapshot)
+		}
+		require.Equal(t, test.expected, tracker.listAll()[0].LimitedBy, test.yieldingRacks)
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	Paused
 	// Unreachable is counted by the trackers.
 	Unreachable
+	// Retransmitting replaces Importing while packet loss is the limit.
+	Retransmitting
 
 	ActivityCount = int(iota - 1)
 )
@@ -55,6 +57,7 @@ var descriptions = [ActivityCount]Description{
 	Computing:           {"cpu", KindComputing, "using its cores"},
 	Disk:                {"disk", KindDisk, "writing, copying or rereading files"},
 	Importing:           {"import", KindSending, "receiving from outside its rack"},
+	Retransmitting:      {"loss", KindSending, "receiving from outside its rack, limited by packet loss"},
 	Receiving:           {"receive", KindSending, "receiving from its rack"},
 	Serving:             {"serve", KindSending, "only sending to its peers"},
 	WaitingForPieces:    {"pieces", KindWaiting, "waiting for pieces to reach its rack"},

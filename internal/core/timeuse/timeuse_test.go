@@ -33,7 +33,7 @@ func TestGrowthOfRestartedCountersIsTheirValue(t *testing.T) {
 }
 
 func TestEveryActivityIsDescribed(t *testing.T) {
-	require.Equal(t, ActivityCount-1, int(Unreachable))
+	require.Equal(t, ActivityCount-1, int(Retransmitting))
 	for activity := range ActivityCount {
 		require.Contains(t, Kinds, Activity(activity).Describe().Kind, activity)
 	}

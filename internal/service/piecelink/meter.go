@@ -75,6 +75,13 @@ func (l *Link) GetQueueDelay() time.Duration {
 	return max(l.meter.delay.GetDelay().Queue, l.meter.localQueue)
 }
 
+// IsLossLimited reports whether packet loss, and no queue, limits the rate to this end.
+func (l *Link) IsLossLimited() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.meter.counter.IsLossLimited()
+}
+
 // updateWindow is called by the reader of c as bytes arrive, so an idle link costs nothing.
 func (l *Link) updateWindow(c *connection) {
 	now, clamp := time.Now(), &c.clamp
