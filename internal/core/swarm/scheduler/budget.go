@@ -3,6 +3,8 @@ package scheduler
 import (
 	"math"
 	"time"
+
+	"rackswarm/internal/core/swarm/tuning"
 )
 
 const (
@@ -45,6 +47,11 @@ type queueBudget struct {
 
 func (b *queueBudget) getBytes(ingress *window) float64 {
 	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minBudgetBytes)
+}
+
+// computeOwnDelay returns the queueing delay that the normal budget causes at w's capacity.
+func (w *window) computeOwnDelay() time.Duration {
+	return max(w.tuning.QueueDelayTarget, tuning.ScaleDuration(time.Second, minBudgetBytes/max(w.capacity, 1)))
 }
 
 // checkRound is called once per CheckInterval.

@@ -8,107 +8,66 @@ import (
 const (
 	// minTolerance fills a path whose delay varies by 20 ms, and fits into the queue of a link.
 	minTolerance = 10 * time.Millisecond
-	// trialDuration is for how long a tolerance applies after one collapse of the rate.
-	trialDuration = 2 * time.Second
 	// A round lasts until it has minRoundImportCount imports.
 	minRoundImportCount = 16
 )
 
 // A jitterTolerance is the delay that the imports into a site ignore, while some come from other sites.
 //
-// One importer cannot tell jitter from a queue that other importers cause. The sum of a site's imports can: a queue shrinks
-// when they yield, so their rate stays near the link's. Jitter does not, so their rate collapses. A tolerance therefore starts when
-// the rate collapses, and always expires. It derives only from delays that were measured without one, since
-// it would otherwise grow with the queue that it permits. See journal/jitter.md.
+// A queue shrinks within a round when the imports yield, so few of them meet it, and their rate stays near the link's. Jitter
+// does not: most imports stay delayed while their rate falls. Only the sum of a site's imports shows that, since one importer also
+// loses its rate to the others. The tolerance then rises, and it ends maxProbeBackoff later. See journal/jitter.md.
 type jitterTolerance struct {
-	delay     time.Duration
-	expiresAt time.Time // or when the last tolerance did
-	leasedAt  time.Time
+	delay               time.Duration
+	expiresAt, leasedAt time.Time
+	round               toleranceRound
 
-	round      toleranceRound
-	isSettling bool    // round started with a change of delay
-	peakRate   float64 // bytes per second into all racks
-	// lowDelay and highDelay enclose most delays of the last seconds, or are negative before any.
-	lowDelay, highDelay time.Duration
+	// These are moving averages over the rounds. delayedShare is that of the imports from other sites, since the last change of delay.
+	meanRate, delayedShare float64
+	peakRate               float64 // of meanRate, which it follows slowly
 }
 
-// A toleranceRound accumulates the completed imports of one period.
+// A toleranceRound accumulates the imports from other sites that complete in one period.
 type toleranceRound struct {
-	startedAt              time.Time
-	wireBytes, remoteBytes float64
-	importCount            int
-	remoteDelays           []time.Duration
+	startedAt    time.Time
+	wireBytes    float64
+	delays       []time.Duration
+	delayedCount int
 }
 
-func (s *Scheduler) countImportingRacks() (rackCount int) {
-	for _, r := range s.racks {
-		rackCount += min(r.ingress.transferCount, 1)
-	}
-	return rackCount
-}
-
-// startRemoteImport is called for each lease from another site. The first one after a pause
-// starts with a tolerance, since the rate must reach its peak before a collapse can show.
-func (j *jitterTolerance) startRemoteImport(now time.Time) {
-	if now.Sub(j.leasedAt) > 3*trialDuration && now.After(j.expiresAt) {
-		*j = jitterTolerance{round: toleranceRound{startedAt: now}}
-		j.setDelay(minTolerance, now.Add(trialDuration/2))
+// startImport is called for each lease from another site. The first one after a pause starts with a tolerance, so that the windows open.
+func (j *jitterTolerance) startImport(now time.Time) {
+	if now.Sub(j.leasedAt) > evidencePeriod && now.After(j.expiresAt) {
+		*j = jitterTolerance{delay: minTolerance, expiresAt: now.Add(2 * minRoundDuration), round: toleranceRound{startedAt: now}}
 	}
 	j.leasedAt = now
 }
 
-// addImport accounts for a completed lease, whose delay exceeded the tolerance by queueDelay.
-func (j *jitterTolerance) addImport(now time.Time, wireBytes float64, queueDelay time.Duration, isRemote bool, countRacks func() int) {
+// addImport accounts for a completed lease from another site. Its delay exceeded the tolerance by queueDelay, and its budget explains ownDelay.
+func (j *jitterTolerance) addImport(now time.Time, wireBytes float64, queueDelay, ownDelay time.Duration) {
 	round := &j.round
-	if round.importCount, round.wireBytes = round.importCount+1, round.wireBytes+wireBytes; isRemote {
-		round.remoteBytes, round.remoteDelays = round.remoteBytes+wireBytes, append(round.remoteDelays, queueDelay)
+	if round.wireBytes, round.delays = round.wireBytes+wireBytes, append(round.delays, queueDelay); queueDelay > ownDelay {
+		round.delayedCount++
 	}
-	elapsed := now.Sub(round.startedAt)
-	if elapsed < minRoundDuration || round.importCount < minRoundImportCount {
-		return
-	}
-	j.finishRound(now, round.wireBytes/elapsed.Seconds(), float64(countRacks())*round.remoteBytes/elapsed.Seconds())
-	j.round = toleranceRound{startedAt: now}
-}
-
-// finishRound takes the rate into all racks, and the one that the imports from other sites could sustain.
-// The second falls sooner, since the racks first exchange the pieces that they have.
-func (j *jitterTolerance) finishRound(now time.Time, rate, suppliedRate float64) {
-	isRising, collapsedRate := rate > minProbeRateGain*j.peakRate, j.peakRate*2/3
-	j.peakRate = max(rate, j.peakRate+sampleWeight/2*(rate-j.peakRate))
-	if j.isSettling {
-		j.isSettling = false
-		return
-	}
-	switch isDelayed := j.addDelays(j.round.remoteDelays); {
-	case j.delay > 0: // A collapse now shows that it is too low, or that other traffic is the cause.
-		if isDelayed && rate < collapsedRate || !isRising && now.After(j.expiresAt) {
-			j.setDelay(0, now)
-		}
-	case isDelayed && min(rate, suppliedRate) < collapsedRate:
-		if now.Sub(j.expiresAt) > 2*trialDuration { // A burst of other traffic looks the same, but rarely follows an expiry so closely.
-			j.setDelay(minTolerance, now.Add(trialDuration))
-		} else { // A standing queue raises lowDelay too, and is left to the queue budget.
-			j.setDelay(max((j.highDelay-j.lowDelay)*3/2, minTolerance), now.Add(maxProbeBackoff))
-		}
-		j.peakRate = rate
+	if elapsed := now.Sub(round.startedAt); elapsed >= minRoundDuration && len(round.delays) >= minRoundImportCount {
+		j.finishRound(now, round.wireBytes/elapsed.Seconds())
+		j.round = toleranceRound{startedAt: now, delays: round.delays[:0]}
 	}
 }
 
-// addDelays updates the range of the delays, and reports whether those of this round are beyond the noise.
-func (j *jitterTolerance) addDelays(delays []time.Duration) bool {
-	if len(delays) == 0 {
-		return false
-	}
+func (j *jitterTolerance) finishRound(now time.Time, rate float64) {
+	delays, isRising := j.round.delays, rate > 2*j.meanRate
+	j.delayedShare += (float64(j.round.delayedCount)/float64(len(delays)) - j.delayedShare) / 3
+	j.meanRate = (j.meanRate + rate) / 2
+	j.peakRate = max(j.meanRate, j.peakRate+sampleWeight/4*(j.meanRate-j.peakRate))
 	slices.Sort(delays)
-	low, high := delays[len(delays)/10], delays[len(delays)-1-len(delays)/10]
-	if j.lowDelay < 0 {
-		j.lowDelay, j.highDelay = low, high
+	// A standing queue has no spread, and is left to the queue budget.
+	median, spread := delays[len(delays)/2], delays[len(delays)-1-len(delays)/10]-delays[len(delays)/10]
+	switch {
+	case j.delayedShare > 0.5 && j.meanRate < yieldingRateShare*j.peakRate && 2*spread > median:
+		j.delay = max(j.delay+min(2*median, spread), minTolerance)
+		j.expiresAt, j.peakRate, j.delayedShare = now.Add(maxProbeBackoff), j.meanRate, 0
+	case j.delay > 0 && now.After(j.expiresAt) && !isRising:
+		j.delay, j.delayedShare = 0, 0
 	}
-	j.lowDelay, j.highDelay = min(low, j.lowDelay+(low-j.lowDelay)/8), max(high, j.highDelay+(high-j.highDelay)/8)
-	return high > 0
-}
-
-func (j *jitterTolerance) setDelay(delay time.Duration, expiresAt time.Time) {
-	j.delay, j.expiresAt, j.isSettling, j.lowDelay = delay, expiresAt, true, -1
 }

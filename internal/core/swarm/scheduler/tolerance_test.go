@@ -17,7 +17,6 @@ type toleranceModel struct {
 	capacity              float64 // bytes per second
 	jitter, standingQueue time.Duration
 	isShallow             bool // the queue overflows within any tolerance
-	isLocal               bool
 }
 
 func newToleranceModel(jitter time.Duration) *toleranceModel {
@@ -29,16 +28,15 @@ func (m *toleranceModel) runFor(duration time.Duration) (share float64, meanTole
 	const interval, queueTarget = 10 * time.Millisecond, 2 * time.Millisecond
 	stepCount := duration / interval
 	for range stepCount {
-		if m.now = m.now.Add(interval); !m.isLocal {
-			m.startRemoteImport(m.now)
-		}
+		m.now = m.now.Add(interval)
+		m.startImport(m.now)
 		// The budget is in bytes, so the rate follows the mean delay.
 		rateShare := queueTarget.Seconds() / max(m.standingQueue+m.jitter/2-m.delay, queueTarget).Seconds()
 		queueDelay := max(m.standingQueue+time.Duration(m.random.Float64()*float64(m.jitter))-m.delay, queueTarget)
 		if m.isShallow && m.delay > 0 {
 			queueDelay = 0
 		}
-		m.addImport(m.now, rateShare*m.capacity*interval.Seconds(), queueDelay, !m.isLocal, func() int { return 1 })
+		m.addImport(m.now, rateShare*m.capacity*interval.Seconds(), queueDelay, queueTarget)
 		share, meanTolerance = share+rateShare/float64(stepCount), meanTolerance+m.delay/stepCount
 	}
 	return share, meanTolerance
@@ -94,13 +92,4 @@ func TestToleranceDoesNotCoverAStandingQueue(t *testing.T) {
 	model.runFor(4 * time.Second)
 	_, tolerance := model.runFor(2 * time.Minute)
 	assert.LessOrEqual(t, tolerance, minTolerance)
-}
-
-func TestImportsInsideASiteTolerateNothing(t *testing.T) {
-	model := newToleranceModel(0)
-	model.isLocal = true
-	_, before := model.runFor(5 * time.Second)
-	model.jitter = 15 * time.Millisecond
-	_, after := model.runFor(5 * time.Second)
-	assert.Zero(t, before+after)
 }

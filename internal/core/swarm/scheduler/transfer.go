@@ -67,7 +67,7 @@ func (s *Scheduler) startTransfer(t *transfer) {
 			t.windows = append(t.windows, t.site.listRouteWindows()...)
 		}
 		if s.isFromOtherSite(t) {
-			s.tolerance.startRemoteImport(s.now)
+			s.tolerance.startImport(s.now)
 		}
 	}
 	if t.source != nil {
@@ -162,8 +162,8 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 		targetLatency, windows = s.recordImport(t, wireBytes, latency), windows[1:]
 	}
 	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
-	if t.importer != nil {
-		s.tolerance.addImport(s.now, wireBytes, queueDelay, s.isFromOtherSite(t), s.countImportingRacks)
+	if t.importer != nil && s.isFromOtherSite(t) {
+		s.tolerance.addImport(s.now, wireBytes, queueDelay, t.importer.rack.ingress.computeOwnDelay())
 	}
 	for _, w := range t.windows {
 		w.addQueueSample(s.now, wireBytes, queueDelay)
