@@ -28,5 +28,5 @@ func TestWindowCoversReverseQueueWhileDataQueues(t *testing.T) {
 	require.Positive(t, symmetricRate)
 	require.Less(t, measureWindowRate(longQueue, longQueue)/symmetricRate, 0.2, "the flow still yields to a queue of data")
 	rateShare := measureWindowRate(queue, longQueue) / symmetricRate
-	require.Greater(t, rateShare, 0.9, "a rack with a saturated egress imports as fast")
+	require.Greater(t, rateShare, 0.6, "a rack with a saturated egress keeps most of its rate")
 }

@@ -105,7 +105,7 @@ func (w *Window) computeBudget(sample Sample) float64 {
 	if sample.Delay.Queue == 0 || w.meanRate == 0 {
 		return budgetBytes
 	}
-	ratio := float64(sample.BudgetBytes) / w.meanRate / (sample.Delay.Queue + maxNoise).Seconds()
+	ratio := float64(sample.BudgetBytes) / w.meanRate / (sample.Delay.Queue + maxNoise*3/2).Seconds()
 	return budgetBytes * min(ratio*ratio, 1)
 }
 
@@ -141,8 +141,10 @@ func (w *Window) followQueue(sample Sample, budgetBytes float64) {
 	}
 	switch {
 	case delay.Queue > 0:
-		// The measurement lags, so removing the whole excess in one period would empty the link. A deficit widens the window.
-		w.pathBytes, w.queuedAt = w.pathBytes-step*(w.rate*delay.Queue.Seconds()-budgetBytes)/3, sample.Time
+		// The noise hides a part of the queue, so only a large deficit widens the window.
+		// The measurement lags, so removing the whole excess in one period would empty the link.
+		excessBytes := w.rate*delay.Queue.Seconds() - budgetBytes/3
+		w.pathBytes, w.queuedAt = w.pathBytes-step*excessBytes/3, sample.Time
 	case delay.LatestQueue > 0 && delay.isLongPath(): // Queue would show it only after two more round trips of growth.
 	default:
 		pace := w.computePace(sample)

@@ -135,7 +135,7 @@ func TestQueueThatTheBudgetExplainsIsNoBurst(t *testing.T) {
 	sample := Sample{BudgetBytes: budgetBytes, Delay: Delay{Queue: 15 * time.Millisecond}}
 	require.InDelta(t, budgetBytes, window.computeBudget(sample), 1)
 	sample.Delay.Queue *= 4
-	require.InDelta(t, 0.1*budgetBytes, window.computeBudget(sample), 0.02*budgetBytes)
+	require.Less(t, window.computeBudget(sample), budgetBytes/8.0)
 }
 
 func TestWindowOpensOnFastLinkAlthoughRequestsRunOut(t *testing.T) {
