@@ -53,6 +53,15 @@ type Site struct {
 	connectionCount int           // the latest that a link with several connections has kept
 }
 
+// AddRoundTrip records the least round trip that another node has measured. Without it, a node
+// whose first link starts behind a full queue takes that queue for distance, and adds its own.
+func (s *Site) AddRoundTrip(now time.Time, roundTrip time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.roundTrip.addSample(now, roundTrip, 0)
+	s.kernelRoundTrip = min(cmp.Or(s.kernelRoundTrip, roundTrip), roundTrip)
+}
+
 func (s *Site) getConnectionCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

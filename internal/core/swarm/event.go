@@ -124,6 +124,8 @@ type FetchFinished struct {
 	// QueueDelay is how long the piece's bytes waited in queues on their way from
 	// the peer. It is zero if that is unknown, or within the noise of the path.
 	QueueDelay time.Duration
+	// MinRoundTrip is the least round trip to a peer in another rack, or zero if that is unknown.
+	MinRoundTrip time.Duration
 }
 
 // Outcome is the result of a fetch.
@@ -179,6 +181,8 @@ type FetchPiece struct {
 	QueueBudgetBytes int
 	// JitterTolerance is the delay that all fetches with a budget ignore from now on, before they yield.
 	JitterTolerance time.Duration
+	// MinRoundTrip is the least that any importer has measured to the peer's site, or zero.
+	MinRoundTrip time.Duration
 }
 
 // CancelFetch abandons a FetchPiece whose result is no longer needed.

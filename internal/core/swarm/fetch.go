@@ -33,8 +33,8 @@ func (n *Node) findFetch(transfer Transfer) int {
 	return slices.IndexFunc(n.fetches, func(f *fetch) bool { return f.Piece == transfer.Piece && f.Transfer == transfer })
 }
 
-// startFetch fetches from the neighbor r, or from another rack if r is nil.
-func (n *Node) startFetch(c *content, piece int, source string, r *neighbor, queueBudgetBytes int) *fetch {
+// startFetch fetches from the neighbor r, or from another rack if r is nil. The last two arguments are those of FetchPiece.
+func (n *Node) startFetch(c *content, piece int, source string, r *neighbor, queueBudgetBytes int, minRoundTrip time.Duration) *fetch {
 	f := &fetch{
 		Transfer: Transfer{Peer: source, Content: c.id, Piece: piece}, content: c, neighbor: r,
 		startedAt: n.now, waitingSince: n.now, progressAt: n.now, needsResult: r == nil,
@@ -45,7 +45,9 @@ func (n *Node) startFetch(c *content, piece int, source string, r *neighbor, que
 	c.unneeded.Set(uint(piece))
 	n.fetches = append(n.fetches, f)
 	n.fetchCounts[piece]++
-	n.actions = append(n.actions, FetchPiece{Transfer: f.Transfer, IsCrossRack: r == nil, QueueBudgetBytes: queueBudgetBytes, JitterTolerance: n.jitterTolerance})
+	n.actions = append(n.actions, FetchPiece{
+		Transfer: f.Transfer, IsCrossRack: r == nil, QueueBudgetBytes: queueBudgetBytes, JitterTolerance: n.jitterTolerance, MinRoundTrip: minRoundTrip,
+	})
 	return f
 }
 
@@ -100,6 +102,7 @@ func (n *Node) finishFetch(event FetchFinished) {
 	}
 	n.reportResult(f, &swarmpb.Result{
 		Status: statusesByOutcome[event.Outcome], WireBytes: uint32(event.WireBytes), QueueDelayUs: uint32(max(event.QueueDelay.Microseconds(), 0)),
+		MinRoundTripUs: uint32(event.MinRoundTrip.Microseconds()),
 	})
 	if event.Outcome == OutcomeLocalError {
 		n.suspendedUntil = n.now.Add(n.Tuning.RetryInterval)

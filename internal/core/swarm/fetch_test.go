@@ -158,7 +158,9 @@ func TestLeaseBudgetCoversOnlyALongQueueAtThePorts(t *testing.T) {
 			n.deliverEvent(FetchFinished{Transfer: n.node.fetches[0].Transfer, WireBytes: testPieceBytes, QueueDelay: portDelay})
 		}
 		n.takeFetches()
-		n.node.executeLease(buildTransfer("a2-x", 9), leaseBudgetBytes)
+		lease := encodeLease(buildTransfer("a2-x", 9))
+		lease.QueueBudgetBytes = leaseBudgetBytes
+		n.node.executeLease(lease)
 		return n.node.actions[len(n.node.actions)-1].(FetchPiece).QueueBudgetBytes //nolint:forcetypeassert // A panic fails the test.
 	}
 	require.Equal(t, leaseBudgetBytes, measureBudget(time.Millisecond))

@@ -119,7 +119,7 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 			break
 		}
 		if piece, isFound := n.choosePiece(c, next, suppliers); isFound {
-			n.startFetch(c, piece, next.name, next.neighbor, 0)
+			n.startFetch(c, piece, next.name, next.neighbor, 0, 0)
 			freeCount--
 		} else {
 			next.isExhausted = true

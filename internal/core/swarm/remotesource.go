@@ -264,7 +264,7 @@ func (n *Node) startDirectFetch(c *content, piece int, source *remoteSource) {
 			totalDepth += other.depth
 		}
 	}
-	f := n.startFetch(c, piece, source.name, nil, directBudgetBytes/totalDepth)
+	f := n.startFetch(c, piece, source.name, nil, directBudgetBytes/totalDepth, 0)
 	f.remote, f.needsResult = source, false
 }
 

@@ -186,7 +186,7 @@ func (n *Node) applyDirective(directive *swarmpb.Directive) {
 		}
 	}
 	for _, lease := range directive.GetLeases() {
-		n.executeLease(decodeLease(lease), int(lease.GetQueueBudgetBytes()))
+		n.executeLease(lease)
 	}
 	for _, permit := range directive.GetPermits() {
 		n.executePermit(permit)
@@ -201,7 +201,8 @@ func decodeLease(lease *swarmpb.Lease) Transfer {
 	return Transfer{Peer: lease.GetSource(), Content: ContentID(lease.GetContent()), Piece: int(lease.GetPiece())}
 }
 
-func (n *Node) executeLease(transfer Transfer, queueBudgetBytes int) {
+func (n *Node) executeLease(lease *swarmpb.Lease) {
+	transfer := decodeLease(lease)
 	c := n.contentsByID[transfer.Content]
 	_, isKnown := n.fleet.FindMember(transfer.Peer)
 	switch {
@@ -212,6 +213,6 @@ func (n *Node) executeLease(transfer Transfer, queueBudgetBytes int) {
 	case n.findFetch(transfer) >= 0 || len(n.fetches) >= 2*scheduler.MaxWindow:
 		n.addResult(transfer, &swarmpb.Result{Status: swarmpb.Status_STATUS_BUSY})
 	default:
-		n.startFetch(c, transfer.Piece, transfer.Peer, nil, queueBudgetBytes+n.computePortBudget(c))
+		n.startFetch(c, transfer.Piece, transfer.Peer, nil, int(lease.GetQueueBudgetBytes())+n.computePortBudget(c), time.Duration(lease.GetMinRoundTripUs())*time.Microsecond)
 	}
 }

@@ -32,10 +32,10 @@ type fetch struct {
 	content   *sharedContent
 	base      *deltaBase // set if the request accepts a delta
 	sizeBytes int
-	// budgetBytes is its share of the link's receive window, and queueDelay what the link measured when it arrived.
-	budgetBytes  int
-	queueDelay   time.Duration
-	decodingTime time.Duration
+	// budgetBytes is its share of the link's receive window, and the next two what the link measured when it arrived.
+	budgetBytes              int
+	queueDelay, minRoundTrip time.Duration
+	decodingTime             time.Duration
 
 	// isFinished is set with FetchFinished. A cancelled fetch finishes at once,
 	// but stays listed until the peer answers it.
@@ -97,6 +97,9 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	}
 
 	e.setJitterTolerance(action.JitterTolerance)
+	if action.MinRoundTrip > 0 && !e.config.IsGuest { // The one site of a guest's fleet spans paths of any length.
+		e.ensureSite(action.Peer).AddRoundTrip(now, action.MinRoundTrip)
+	}
 	d := e.ensureDownloader(linkKey{action.Peer, action.IsCrossRack})
 	switch len(d.sent) {
 	case maxPipelinedRequests:
@@ -221,7 +224,7 @@ func (e *Exchange) cancelFetch(transfer swarm.Transfer) {
 func (e *Exchange) finishFetch(fetch *fetch, outcome swarm.Outcome, wireBytes int) {
 	if !fetch.isFinished {
 		fetch.isFinished = true
-		e.dispatchEvent(swarm.FetchFinished{Transfer: fetch.Transfer, Outcome: outcome, WireBytes: wireBytes, QueueDelay: fetch.queueDelay})
+		e.dispatchEvent(swarm.FetchFinished{Transfer: fetch.Transfer, Outcome: outcome, WireBytes: wireBytes, QueueDelay: fetch.queueDelay, MinRoundTrip: fetch.minRoundTrip})
 	}
 }
 
@@ -233,6 +236,7 @@ func (d *downloader) removeAnswered(fetch *fetch) bool {
 		return false
 	}
 	d.sent, fetch.queueDelay = slices.Delete(d.sent, index, index+1), d.link.GetQueueDelay()
+	fetch.minRoundTrip = d.link.GetMinRoundTrip()
 	d.addBudget(-fetch.budgetBytes)
 	return true
 }

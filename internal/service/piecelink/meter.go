@@ -82,6 +82,13 @@ func (l *Link) IsLossLimited() bool {
 	return l.meter.counter.IsLossLimited()
 }
 
+// GetMinRoundTrip returns the least round trip that TCP has measured, or zero before the first connection.
+func (l *Link) GetMinRoundTrip() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.meter.kernelRoundTrip
+}
+
 // updateWindow is called by the reader of c as bytes arrive, so an idle link costs nothing.
 func (l *Link) updateWindow(c *connection) {
 	now, clamp := time.Now(), &c.clamp

@@ -210,7 +210,7 @@ func (p *pass) issueLease(state *rackContent, t *transfer) {
 	if t.isFromGroup() && !slices.ContainsFunc(p.Fleet.ListOrigins(), func(origin topology.Member) bool { return origin.Name == t.sourceName }) {
 		weight = p.Tuning.GroupBudgetGain
 	}
-	lease.QueueBudgetBytes = state.rack.computeLeaseBudget(weight)
+	lease.QueueBudgetBytes, lease.MinRoundTripUs = state.rack.computeLeaseBudget(weight), p.minRoundTripsUs[p.getSourceSite(t)]
 	directive.Leases = append(directive.Leases, lease)
 	if t.site != nil && slices.ContainsFunc(p.content.racks, func(other *rackContent) bool { return other.isBlocked }) {
 		p.probePieceCount++

@@ -78,6 +78,9 @@ type Scheduler struct {
 	transfers    transferList
 	tolerance    jitterTolerance
 
+	// minRoundTripsUs has the least round trip from each site. An importer that starts under load cannot measure it.
+	minRoundTripsUs map[string]uint32
+
 	permitQueue []*member // with permit requests, the least recently served first
 	// remoteEgress paces this site's share of the egress cap of the racks in other sites, for permits.
 	remoteEgress window
@@ -106,6 +109,7 @@ type Scheduler struct {
 // New returns a scheduler that announces itself in its first Advance.
 func New(now time.Time, config Config) *Scheduler {
 	s := &Scheduler{Config: config, startedAt: now, contentsByID: map[uint64]*content{}, linkCaps: map[directedLink]*window{}, workingPaths: map[supplyPath]bool{}}
+	s.minRoundTripsUs = map[string]uint32{}
 	s.SetFleet(now, config.Fleet)
 	if predecessor := s.members[config.Predecessor]; predecessor != nil {
 		predecessor.silentAt = now

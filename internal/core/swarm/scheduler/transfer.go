@@ -46,6 +46,14 @@ func (t *transfer) hasSuspectedEnd() bool {
 
 func (s *Scheduler) isFromOtherSite(t *transfer) bool { return t.site != nil && !s.isSibling(t.site) }
 
+// getSourceSite returns the name of the site from which the lease t imports.
+func (s *Scheduler) getSourceSite(t *transfer) string {
+	if t.site == nil {
+		return s.Self.Site
+	}
+	return t.site.siteName
+}
+
 // isFromGroup reports whether the source of the lease t is in a split site, whose uplinks carry transfers with GroupBudgetGain.
 func (t *transfer) isFromGroup() bool { return t.site != nil && !t.site.isWholeSite() }
 
@@ -148,6 +156,9 @@ func (s *Scheduler) handleResult(result *swarmpb.Result, importer *member, site 
 func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.Duration {
 	if t.hasSuspectedEnd() && !t.lateAt.IsZero() { // says nothing about the links in between
 		return 0
+	}
+	if site, roundTripUs := s.getSourceSite(t), result.GetMinRoundTripUs(); t.importer != nil && roundTripUs > 0 {
+		s.minRoundTripsUs[site] = min(cmp.Or(s.minRoundTripsUs[site], roundTripUs), roundTripUs)
 	}
 	latency, wireBytes := s.now.Sub(t.startedAt), max(float64(result.GetWireBytes()), 1)
 	t.path.addCompletion(s.now, t.startedAt)

@@ -7,12 +7,11 @@
 package swarmpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -857,8 +856,10 @@ type Lease struct {
 	Source  string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// In a Directive: the bytes that the fetch may keep queued on its path.
 	QueueBudgetBytes uint32 `protobuf:"varint,4,opt,name=queue_budget_bytes,json=queueBudgetBytes,proto3" json:"queue_budget_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a Directive: the least round trip that any importer has reported for the source's site, or 0.
+	MinRoundTripUs uint32 `protobuf:"varint,5,opt,name=min_round_trip_us,json=minRoundTripUs,proto3" json:"min_round_trip_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -915,6 +916,13 @@ func (x *Lease) GetSource() string {
 func (x *Lease) GetQueueBudgetBytes() uint32 {
 	if x != nil {
 		return x.QueueBudgetBytes
+	}
+	return 0
+}
+
+func (x *Lease) GetMinRoundTripUs() uint32 {
+	if x != nil {
+		return x.MinRoundTripUs
 	}
 	return 0
 }
@@ -981,9 +989,11 @@ type Result struct {
 	// Offers only: the latency that the importing site's windows allow for.
 	TargetLatencyMs uint32 `protobuf:"varint,4,opt,name=target_latency_ms,json=targetLatencyMs,proto3" json:"target_latency_ms,omitempty"`
 	// The one-way queueing delay from the source. 0 if there is none, or it is unknown.
-	QueueDelayUs  uint32 `protobuf:"varint,5,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueDelayUs uint32 `protobuf:"varint,5,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	// Leases only: the least round trip to the source. 0 if it is unknown.
+	MinRoundTripUs uint32 `protobuf:"varint,6,opt,name=min_round_trip_us,json=minRoundTripUs,proto3" json:"min_round_trip_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1047,6 +1057,13 @@ func (x *Result) GetTargetLatencyMs() uint32 {
 func (x *Result) GetQueueDelayUs() uint32 {
 	if x != nil {
 		return x.QueueDelayUs
+	}
+	return 0
+}
+
+func (x *Result) GetMinRoundTripUs() uint32 {
+	if x != nil {
+		return x.MinRoundTripUs
 	}
 	return 0
 }
@@ -1564,22 +1581,24 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12>\n" +
 	"\x1crack_ingress_bits_per_second\x18\x04 \x01(\x03R\x18rackIngressBitsPerSecond\x12<\n" +
 	"\x1brack_egress_bits_per_second\x18\x05 \x01(\x03R\x17rackEgressBitsPerSecond\x128\n" +
-	"\x19site_link_bits_per_second\x18\x06 \x01(\x03R\x15siteLinkBitsPerSecond\"}\n" +
+	"\x19site_link_bits_per_second\x18\x06 \x01(\x03R\x15siteLinkBitsPerSecond\"\xa8\x01\n" +
 	"\x05Lease\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\rR\x05piece\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12,\n" +
-	"\x12queue_budget_bytes\x18\x04 \x01(\rR\x10queueBudgetBytes\":\n" +
+	"\x12queue_budget_bytes\x18\x04 \x01(\rR\x10queueBudgetBytes\x12)\n" +
+	"\x11min_round_trip_us\x18\x05 \x01(\rR\x0eminRoundTripUs\":\n" +
 	"\x06Permit\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\tR\x06source\"\xde\x01\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\"\x89\x02\n" +
 	"\x06Result\x12/\n" +
 	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x122\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.rackswarm.swarm.v1.StatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\rR\twireBytes\x12*\n" +
 	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\x12$\n" +
-	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\"\x82\x06\n" +
+	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\x12)\n" +
+	"\x11min_round_trip_us\x18\x06 \x01(\rR\x0eminRoundTripUs\"\x82\x06\n" +
 	"\tDirective\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
 	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +
