@@ -42,7 +42,8 @@ A replaced plan has neither steps nor a rollback any more, so no server may fini
 
 The waiting commands all commit when the plan ends, so the oldest could win. Each therefore waits for one rollout only, and a later one replaces it. It also leaves 250 ms to each later publication, so that this is rare.
 As for `publish`, the first replacement overtakes at once, and only a rollout that has overtaken or waited is pinned. Without `Plan.HasWaited`, every second plan would be overtaken, with a staleness of three transfers.
-A plan that has failed, is paused or has stalled for 10 s delays nothing, since the next `deploy` is then probably its fix.
+A plan that has halted, is paused or has stalled for 10 s ends the wait, since the next `deploy` is then probably its fix.
+Its rollback does not: a model's test showed that the failed plan's command otherwise ended as `superseded`, so a pipeline missed every bad release of a stream.
 
 ### The first download of a stream
 

@@ -6,7 +6,7 @@
 
 **Cause.** The cordon forbids the later rollbacks, and the record had dropped the first.
 
-**Fix.** One entry decides for each server. Beyond the last 32, a command keeps that entry for the last report of every known server. If a report or the snapshot is missing, it drops nothing.
+**Fix.** One entry decides for each server. Beyond the last 32, a command keeps that entry for the last report of every known server. If a report or the snapshot is missing, or a cordoned name has no node, it drops nothing. A model's test found the first version wrong after an emptied tracker and for an expired server.
 Released nodes refuse a record with more than 32, which ruled this out until processes of other versions were refused.
 
 **Rejected.**

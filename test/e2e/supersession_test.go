@@ -151,6 +151,7 @@ func TestPinnedPlanThatFailsReachesNoLaterStep(t *testing.T) {
 	gate.create(t)
 	queued.Wait().RequireSuccess(t)
 	require.NotContains(t, listActivatedReleases(fleet.Agents[1]), "v3")
+	require.Equal(t, []string{"v1", "v2", "v3", "v1", "v4"}, listActivatedReleases(fleet.Agents[0]), "the rollback has ended first")
 	fleet.RequireActive(WriteRelease(t, 4, smallSize))
 }
 
@@ -159,6 +160,21 @@ func TestRollbackWithdrawsAQueuedDeployment(t *testing.T) {
 	fleet, _ := startFleetWithPinnedPlan(t, "")
 	queued := startQueuedDeployment(t, fleet, 4)
 	fleet.MustRun("rollback", "v1", "--wait")
+	queued.Wait().RequireFailure(t, 1, "superseded")
+	require.Equal(t, []string{"v1", "v1"}, fleet.listActiveReleases())
+}
+
+func TestWaitingDeploymentIgnoresAReleaseThatIsStagedAgainAfterARollback(t *testing.T) {
+	t.Parallel()
+	fleet, _ := startFleetWithPinnedPlan(t, "")
+	stageArgs := []string{"publish", WriteRelease(t, 4, smallSize), "--name", "v4", "--stage", "--copies", "1"}
+	fleet.MustRun(stageArgs...)
+	queued := fleet.StartCommand("deploy", "--name", "v4", "--bake", "0s")
+	queued.WaitForStderr("waits for the rollout of v3")
+	queued.SendSignal(syscall.SIGSTOP)
+	fleet.MustRun("rollback", "v1", "--wait")
+	fleet.MustRun(stageArgs...)
+	queued.SendSignal(syscall.SIGCONT)
 	queued.Wait().RequireFailure(t, 1, "superseded")
 	require.Equal(t, []string{"v1", "v1"}, fleet.listActiveReleases())
 }

@@ -22,6 +22,8 @@ const (
 	maxStallTime = 10 * time.Second
 	// commitTurnTime is how long a deployment that has waited leaves to each later publication, whose commit would replace its plan at once.
 	commitTurnTime = 250 * time.Millisecond
+	// failureReportTime lets the command of a failed plan report that, where it would otherwise end as superseded.
+	failureReportTime = time.Second
 )
 
 // isActivePinned reports whether the active release of channel has replaced an unfinished rollout, or has waited for one.
@@ -33,13 +35,13 @@ func isActivePinned(channel record.Channel) bool {
 	return hasOvertaken && channel.Active != nil && !channel.Active.IsRollback
 }
 
-// findPinnedRollout returns the rollout of the active release if that is pinned, and can still finish without a command, or nil.
-func findPinnedRollout(snapshot *fleetstatus.Snapshot, channelName string) *fleetstatus.Rollout {
-	channel := snapshot.State.GetChannel(channelName)
-	if !isActivePinned(channel) {
+// findRunningRollout returns the rollout at position, or the rollback of its plan, if that is active and can finish without a command, or nil.
+func findRunningRollout(snapshot *fleetstatus.Snapshot, channelName string, position record.Position) *fleetstatus.Rollout {
+	active := snapshot.State.GetChannel(channelName).Active
+	if active == nil || active.Position != position && active.Position != position.GetPlanRollbackPosition() {
 		return nil
 	}
-	status := snapshot.DescribeRollout(channelName, channel.Active)
+	status := snapshot.DescribeRollout(channelName, active)
 	if status.Outcome != fleetstatus.OutcomeInProgress || status.IsPaused || len(status.Servers) == 0 {
 		return nil
 	}
@@ -65,15 +67,16 @@ func (o *Operator) WaitForTurn(ctx context.Context, name string, plan *record.Pl
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		options.OnOutage = func(error) {}
 	}
-	awaited, progressedAt, isWaiting := channel.Active, time.Now(), false
+	awaited, staged, progressedAt := channel.Active, channel.Staged, time.Now()
+	var isWaiting, hasSucceeded bool
 	// Even if that rollout has just ended, this deployment supersedes those that have waited for it.
 	plan.HasWaited = len(channel.Publications) > 0 && channel.Publications[0].ReleaseName != name
 	err = o.trackers.WatchSnapshots(ctx, options, func(snapshot *fleetstatus.Snapshot) (isDone bool, _ error) {
 		if snapshot.State.Position.Compare(state.Position) < 0 {
 			return false, nil
 		}
-		pinned := findPinnedRollout(snapshot, o.channel)
-		if channel = snapshot.State.GetChannel(o.channel); pinned == nil || pinned.Release.Position != awaited.Position {
+		pinned := findRunningRollout(snapshot, o.channel, awaited.Position)
+		if channel, hasSucceeded = snapshot.State.GetChannel(o.channel), snapshot.HasRolloutSucceeded(o.channel, awaited.Position); pinned == nil {
 			return true, nil
 		}
 		if !isWaiting {
@@ -86,10 +89,17 @@ func (o *Operator) WaitForTurn(ctx context.Context, name string, plan *record.Pl
 		return time.Since(progressedAt) > maxStallTime, nil
 	})
 	if err == nil && isWaiting {
-		wakeup.Sleep(ctx, commitTurnTime*time.Duration(countLaterPublications(channel, name)))
+		delay := commitTurnTime * time.Duration(countLaterPublications(channel, name))
+		if !hasSucceeded {
+			delay += failureReportTime
+		}
+		wakeup.Sleep(ctx, delay)
 	}
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return fmt.Errorf("%w: %w; was waiting for the rollout of release %q", ErrUnchanged, err, awaited.Name)
+	}
+	if isNamed(staged, name) && !isNamed(channel.Active, name) && (channel.Staged == nil || channel.Staged.Position != staged.Position) {
+		return fmt.Errorf("release %q was %w while it waited for the rollout of release %q", name, ErrSuperseded, awaited.Name)
 	}
 	return nil
 }

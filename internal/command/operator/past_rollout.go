@@ -47,15 +47,25 @@ func (o *Operator) recordReplacement(ctx context.Context, previous record.State,
 	return checkRepetition(status, past, previous.GetChannel(o.channel), channel.Active)
 }
 
-// listRunningReleases returns the distinct releases of the servers of the channel. It has the zero value if one has no report.
+// listRunningReleases returns the distinct releases of the servers of the channel. It has the
+// zero value if one has no report, or if a cordoned name has no node, as after the expiry of an ephemeral server.
 func listRunningReleases(snapshot *fleetstatus.Snapshot, channelName string) []record.RunningRelease {
 	isRunning := map[record.RunningRelease]bool{}
 	for _, server := range snapshot.ListServers(channelName) {
-		if report := server.Report.FindChannel(channelName); report == nil {
+		if report := server.Report.FindChannel(channelName); report == nil || server.HasNeverReported {
 			isRunning[record.RunningRelease{}] = true
 		} else if report.ActiveRelease != "" {
 			isRunning[record.RunningRelease{Name: report.ActiveRelease, Position: report.ActivePosition}] = true
 		}
+	}
+	listedCount := 0
+	for index := range snapshot.Nodes {
+		if snapshot.State.IsCordoned(snapshot.Nodes[index].Name) {
+			listedCount++
+		}
+	}
+	if listedCount < len(snapshot.State.CordonedNames) {
+		isRunning[record.RunningRelease{}] = true
 	}
 	return slices.Collect(maps.Keys(isRunning))
 }

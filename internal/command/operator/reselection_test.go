@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	controller "rackswarm/internal/core/activation/rollout"
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
@@ -137,5 +138,23 @@ func TestCordonedServerFollowsARollbackBeyondTheReselectionLimit(t *testing.T) {
 		for index, running := range stopped {
 			require.Equal(t, fmt.Sprint("good", index), selectReleaseIn(state, running), name)
 		}
+	}
+}
+
+func TestReleaseOfAServerWithoutAReportIsUnknown(t *testing.T) {
+	known := record.RunningRelease{Name: "v2", Position: record.Position{Sequence: 2}}
+	for name, test := range map[string]struct {
+		edit     func(*fleetstatus.Snapshot)
+		expected []record.RunningRelease
+	}{
+		"report":          {func(*fleetstatus.Snapshot) {}, []record.RunningRelease{known}},
+		"emptied tracker": {func(snapshot *fleetstatus.Snapshot) { snapshot.Nodes[0].HasNeverReported = true }, []record.RunningRelease{{}}},
+		"expired server":  {func(snapshot *fleetstatus.Snapshot) { snapshot.Nodes = nil }, []record.RunningRelease{{}}},
+	} {
+		node := fleetstatus.NodeStatus{Member: topology.Member{Name: "cordoned"}}
+		node.Report.Channels = []fleetstatus.ChannelReport{{Name: record.DefaultChannel, ActiveRelease: known.Name, ActivePosition: known.Position}}
+		snapshot := &fleetstatus.Snapshot{State: record.State{CordonedNames: []string{node.Name}}, Nodes: []fleetstatus.NodeStatus{node}}
+		test.edit(snapshot)
+		require.Equal(t, test.expected, listRunningReleases(snapshot, record.DefaultChannel), name)
 	}
 }
