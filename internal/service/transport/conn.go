@@ -89,7 +89,7 @@ func (c *Conn) GetSocket() net.Conn { return c.socket.tcp }
 // Close never blocks: it sends no TLS closure alert, for which a stalled peer
 // has no buffer space. Every protocol delimits its messages and so detects truncation.
 func (c *Conn) Close() error {
-	c.stopWatching()
+	defer c.stopWatching() // For a requested connection, it makes the server close the socket too.
 	return c.socket.Close()
 }
 
