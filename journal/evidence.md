@@ -46,7 +46,7 @@ Measured on one 32-core machine under a load of 80 to 160. The first column is f
 
 With 16 servers and hooks of 0.2 s, old and new alternately, in seconds: `publish` 10.3, 9.7, 9.8 and 9.9, 9.7, 9.9; `deploy` 13.2, 13.1, 13.4 and 13.1, 13.1, 13.1; `rollback` 2.0, 1.9, 1.9 and 2.1, 1.9, 1.9.
 
-The aim of 2,000 lines is missed: with later fixes there are 3,700, of which 2,800 are code. Each candidate for deletion carries a guarantee.
+The aim of 2,000 lines is missed: with later fixes there are 3,640, of which 2,770 are code. Each candidate for deletion carries a guarantee.
 
 | Part | Lines | Why it stays |
 |---|---|---|
