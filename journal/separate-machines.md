@@ -125,3 +125,6 @@ Measured once each with a floor of 60 s. Gateways had three cores, and servers o
 | `575d27ee` | 1450 | 150 Mbit | 1.26, 1.34 | 0.72 |
 
 So one core carries about 300 Mbit with large packets, of which the agent uses a fifth and the tunnel most of the rest. Large packets also make 0.1% loss six times rarer per byte, so the full fleet runs with both sizes.
+
+**Second question.** With ordinary packets, 480 servers took 1.43 floors at `41f82529`. Their uplinks dropped 165,000 packets, and racks exported up to 1.02 copies while a fast origin sent 1.4.
+Which of the two stands in the way? Ten servers in each rack should show both, so 139 machines compare the fix for the drops with a build that triples the origin's export quota.
