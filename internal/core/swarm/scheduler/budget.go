@@ -49,9 +49,9 @@ func (b *queueBudget) getBytes(ingress *window) float64 {
 	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minBudgetBytes)
 }
 
-// computeOwnDelay returns the queueing delay that the normal budget causes at w's capacity.
+// computeOwnDelay returns the queueing delay that the normal budget causes at w's capacity, which peakRate shows sooner.
 func (w *window) computeOwnDelay() time.Duration {
-	return max(w.tuning.QueueDelayTarget, tuning.ScaleDuration(time.Second, minBudgetBytes/max(w.capacity, 1)))
+	return max(w.tuning.QueueDelayTarget, tuning.ScaleDuration(time.Second, minBudgetBytes/max(w.capacity, w.peakRate, 1)))
 }
 
 // checkRound is called once per CheckInterval.

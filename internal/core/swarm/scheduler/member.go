@@ -265,7 +265,7 @@ func (s *Scheduler) flushDirectives() {
 		m.directive, m.reportInterval = nil, interval
 		directive.ReportIntervalMs, directive.BatchIntervalMs = EncodeDuration(interval), EncodeDuration(s.computeBatchInterval())
 		directive.StandbyOrder, directive.CapacityBytesPerSecond = uint32(m.standbyOrder), uint64(m.rack.ingress.capacity)
-		directive.JitterToleranceMs = EncodeDuration(min(s.tolerance.delay, s.Tuning.MaxJitterTolerance))
+		directive.JitterToleranceMs = EncodeDuration(s.computeTolerance(m.rack))
 		directive.ShouldYieldUplink = m.shouldYieldUplink()
 		directive.CompetingBytesPerSecond = uint64(s.computeCompetingRate(m))
 		if directive.GetNeedsSnapshot() {

@@ -35,6 +35,12 @@ type toleranceRound struct {
 	delayedCount int
 }
 
+// computeTolerance returns the jitter tolerance of r's imports. On a slow uplink, the least queue budget covers it already.
+func (s *Scheduler) computeTolerance(r *rack) time.Duration {
+	coveredDelay := r.ingress.computeOwnDelay() - s.Tuning.QueueDelayTarget
+	return min(max(s.tolerance.delay-coveredDelay, 0), s.Tuning.MaxJitterTolerance)
+}
+
 // startImport is called for each lease from another site. The first one after a pause starts with a tolerance, so that the windows open.
 func (j *jitterTolerance) startImport(now time.Time) {
 	if now.Sub(j.leasedAt) > evidencePeriod && now.After(j.expiresAt) {

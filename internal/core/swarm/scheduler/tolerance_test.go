@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"rackswarm/internal/core/swarm/tuning"
 )
 
 // toleranceModel is a site of one rack. Its imports fill capacity, unless jitter or a standing queue exceeds their tolerance.
@@ -59,6 +61,15 @@ func TestToleranceEndsAlthoughAShortQueueShowsNoDelay(t *testing.T) {
 	model.isShallow = true
 	model.runFor(2 * time.Second)
 	assert.Zero(t, model.delay)
+}
+
+func TestBudgetOfASlowUplinkCountsAsTolerance(t *testing.T) {
+	s := &Scheduler{Config: Config{Tuning: tuning.GetDefaults()}, tolerance: jitterTolerance{delay: minTolerance}}
+	for bitsPerSecond, expected := range map[float64]time.Duration{0: 0, 20e6: 0, 1e9: minTolerance} {
+		r := &rack{ingress: s.newWindow(1, 1)}
+		r.ingress.capacity = bitsPerSecond / 8
+		assert.Equal(t, expected, s.computeTolerance(r), "%v bit/s", bitsPerSecond)
+	}
 }
 
 func TestToleranceCoversJitter(t *testing.T) {
