@@ -6,6 +6,30 @@ import (
 	"slices"
 )
 
+// confirmJoins requests a long train for each near path between two labels, if sets may be racks. A policer lets a
+// short one pass at the rate of the ports. It returns the sets that such trains connect.
+func (p *planner) confirmJoins(sets [][]*node, scale rateScale) (kept [][]*node) {
+	if len(slices.DeleteFunc(slices.Clone(sets), isSole)) < 2 {
+		return sets
+	}
+	for _, set := range sets {
+		isConfirmed := func(known *path) verdict {
+			if known.isLong {
+				return scale.judgePath(known)
+			}
+			return verdictUnclear
+		}
+		parts := joinNearSets(groupBy(set, getLabel), isConfirmed)
+		visitPathsBetween(parts, func(from *node, known edge) {
+			if scale.judgePath(known.path) == verdictNear {
+				p.isAwaiting = p.addProbe(from, known.peer, KindLongTrain) || p.isAwaiting
+			}
+		})
+		kept = append(kept, parts...)
+	}
+	return kept
+}
+
 // dissolveUnprovenSets makes sole nodes of the sets that divide a label or a site without a proven bottleneck between them.
 // A chain of slow ports or busy hosts divides a flat network into such sets.
 func (p *planner) dissolveUnprovenSets(sets [][]*node, labels labelSizes) (kept [][]*node) {

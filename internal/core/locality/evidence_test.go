@@ -50,6 +50,22 @@ func TestLoadThatStartsOrEndsDuringTheSurveyMovesNoServer(t *testing.T) {
 	}
 }
 
+func TestBurstsThatPassAPolicerJoinNoRacks(t *testing.T) {
+	for seed := range uint64(300) {
+		random, n := rand.New(rand.NewPCG(seed, 7)), newNetwork(0, 0, 0, 0)
+		for index := range 6 {
+			for range 1 + random.IntN(4) {
+				n.addHost(index/3, 0, index%3)
+			}
+		}
+		n.hidesRouters, n.hasFullBucket = true, func() bool { return random.IntN(3) == 0 }
+		for _, duration := range []time.Duration{0, time.Hour} {
+			n.runSurvey(t, duration)
+			require.Empty(t, n.listPlacedNames(), "seed %d after %s", seed, duration)
+		}
+	}
+}
+
 func TestPlacementsAreWithdrawnOnceTheBottleneckIsGone(t *testing.T) {
 	for name, getRack := range map[string]func(*host) string{"one label": getZone, "own labels": getName} {
 		n := newNetwork(1, 2, 3, 4).relabelRacks(getRack)

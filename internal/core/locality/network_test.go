@@ -41,6 +41,8 @@ type mockNetwork struct {
 	// The rates of a pod's link to the spine, and of a site link. Zero is unlimited.
 	spineRate, siteLinkRate float64
 	roundDuration           time.Duration
+	// hasFullBucket, if not nil, reports whether the policers let a short train pass.
+	hasFullBucket func() bool
 	// distortResult, if not nil, adds noise to a result.
 	distortResult func(*Result)
 
@@ -170,9 +172,12 @@ func (n *mockNetwork) runProbe(from, to *host, kind Kind, hasQueue map[mockLink]
 	case from.rack != to.rack:
 		result.HopCount = 3
 	}
-	if n.probeCount++; kind == KindTrain {
+	if n.probeCount++; kind == KindTrain || kind == KindLongTrain {
 		tightest := slices.MinFunc(n.listLinks(from, to), func(a, b mockLink) int { return cmp.Compare(a.rate, b.rate) })
 		result.Train = Train{BytesPerSecond: tightest.rate, IsSaturated: true}
+		if kind == KindTrain && n.hasFullBucket != nil && n.hasFullBucket() {
+			result.BytesPerSecond = min(from.portRate, to.portRate)
+		}
 		n.trainCount++
 		n.uplinkTrainCount += min(result.HopCount, 1)
 	}

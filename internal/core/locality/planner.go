@@ -147,7 +147,7 @@ func (p *planner) requestProbe(from, to *node, hasTrain bool) bool {
 	if known.BytesPerSecond > 0 || (known.sampleCount > 0 && !hasTrain) {
 		return false
 	}
-	isAdded := p.addProbe(from, to, hasTrain)
+	isAdded := p.addProbe(from, to, selectKind(hasTrain))
 	p.isAwaiting = p.isAwaiting || isAdded
 	return isAdded
 }
@@ -156,22 +156,33 @@ func (p *planner) requestProbe(from, to *node, hasTrain bool) bool {
 func (p *planner) repeatProbe(from, to *node, hasTrain bool) {
 	known := p.getPath(from, to)
 	if index := known.sampleCount - 1; index >= 0 && index < len(repeatDelays) && p.isDue(known.measuredAt.Add(repeatDelays[index])) {
-		p.addProbe(from, to, hasTrain)
+		p.addProbe(from, to, selectKind(hasTrain))
 	}
 }
 
-func (p *planner) addProbe(from, to *node, hasTrain bool) bool {
-	if !from.isReachable || !to.isReachable || !p.canAttempt(p.getPath(from, to).backoff) {
+// addProbe reports whether the plan has the probe. It makes a train long if the path's last was.
+func (p *planner) addProbe(from, to *node, kind Kind) bool {
+	known := p.getPath(from, to)
+	if !from.isReachable || !to.isReachable || !p.canAttempt(known.backoff) {
 		return false
 	}
+	if kind == KindTrain && known.isLong {
+		kind = KindLongTrain
+	}
 	if key := newPair(from.Member, to.Member); !p.requested[key] {
-		kind := KindHops
-		if hasTrain {
-			kind, from.trainCount, to.trainCount = KindTrain, from.trainCount+1, to.trainCount+1
+		if p.requested[key], p.plan.Probes = true, append(p.plan.Probes, newProbe(kind, from, to)); kind != KindHops {
+			from.trainCount++
+			to.trainCount++
 		}
-		p.requested[key], p.plan.Probes = true, append(p.plan.Probes, newProbe(kind, from, to))
 	}
 	return true
+}
+
+func selectKind(hasTrain bool) Kind {
+	if hasTrain {
+		return KindTrain
+	}
+	return KindHops
 }
 
 func newProbe(kind Kind, from, to *node) Probe {

@@ -55,6 +55,9 @@ func (p *planner) splitSegment(segment []*node, isFlat bool, labels labelSizes) 
 	if isRouted := !isFlat || labels.hasMembersOutside(segment); isRouted && len(slices.DeleteFunc(slices.Clone(sets), isSole)) <= 1 {
 		return [][]*node{segment}
 	}
+	if sets = p.confirmJoins(sets, scale); p.isAwaiting {
+		return sets
+	}
 	return p.dissolveUnprovenSets(sets, labels)
 }
 

@@ -45,10 +45,11 @@ type Kind uint8
 
 // The values of Kind.
 const (
-	KindHops  Kind = iota // measures the hop count and the round trip
-	KindTrain             // a short burst also measures the rate
-	KindFlow              // fills the path while the pings of its step run
-	KindPing              // measures the round trip, queues included
+	KindHops      Kind = iota // measures the hop count and the round trip
+	KindTrain                 // a short burst also measures the rate
+	KindLongTrain             // a flow, which empties the token buckets of the path, and then a train
+	KindFlow                  // fills the path while the pings of its step run
+	KindPing                  // measures the round trip, queues included
 )
 
 // Outcome is how a Probe has ended.
@@ -97,6 +98,7 @@ type path struct {
 	backoff
 
 	sender      string // of the train
+	isLong      bool   // only long trains count, since there has been one
 	sampleCount int
 	measuredAt  time.Time
 }
@@ -135,7 +137,7 @@ func (s *Survey) AddResult(now time.Time, probe Probe, result Result) {
 		s.unreachable[from] = state
 		return
 	}
-	if delete(s.unreachable, from); probe.Kind > KindTrain { // The load distorts its result.
+	if delete(s.unreachable, from); probe.Kind >= KindFlow { // The load distorts its result.
 		return
 	}
 	known := cmp.Or(s.paths[key], &path{})
@@ -147,14 +149,14 @@ func (s *Survey) AddResult(now time.Time, probe Probe, result Result) {
 	if known.sampleCount > 0 {
 		result.RoundTrip = min(result.RoundTrip, known.RoundTrip)
 	}
-	if probe.Kind == KindTrain && known.BytesPerSecond == 0 {
-		known.sampleCount = 0
+	isLong, sender := probe.Kind == KindLongTrain, from.name
+	if (probe.Kind == KindTrain && known.BytesPerSecond == 0) || (isLong && !known.isLong) {
+		known.sampleCount, known.Train = 0, Train{}
 	}
-	sender := from.name
-	if result.BytesPerSecond < known.BytesPerSecond {
+	if result.BytesPerSecond < known.BytesPerSecond || (known.isLong && !isLong) {
 		result.Train, sender = known.Train, known.sender
 	}
-	*known = path{Result: result, sender: sender, sampleCount: known.sampleCount + 1, measuredAt: now}
+	*known = path{Result: result, sender: sender, isLong: isLong || known.isLong, sampleCount: known.sampleCount + 1, measuredAt: now}
 }
 
 // Plan is the next step of a survey.

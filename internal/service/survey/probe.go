@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -27,7 +28,7 @@ const (
 
 	chunkBytes = 32 << 10
 	// A train ends after maxTrainBytes, or after trainDuration once minWaitingCount chunks have waited for the network.
-	// Both exceed the burst of a usual token bucket. Between busy hosts it lasts up to maxTrainDuration.
+	// Both exceed the burst of a usual shaper. Between busy hosts it lasts up to maxTrainDuration.
 	maxTrainBytes    = 8 << 20
 	trainDuration    = 30 * time.Millisecond
 	minWaitingCount  = 6
@@ -40,6 +41,8 @@ const (
 	pingSampleCount = 3
 	pingTimeout     = 400 * time.Millisecond
 	flowDuration    = 350 * time.Millisecond
+	// maxBucketBytes is the largest token bucket that a long train empties.
+	maxBucketBytes = 32 << 20
 )
 
 // measurePath runs a probe of the path to the node at address.
@@ -65,8 +68,12 @@ func measurePath(ctx context.Context, dialer *transport.Dialer, address string, 
 	switch kind {
 	case locality.KindTrain:
 		result.Train, err = sendTrain(conn)
+	case locality.KindLongTrain:
+		if err = sendFlow(conn, maxBucketBytes); err == nil {
+			result.Train, err = sendTrain(conn)
+		}
 	case locality.KindFlow:
-		err = sendFlow(conn)
+		err = sendFlow(conn, math.MaxInt)
 	default:
 	}
 	if err != nil {
@@ -114,10 +121,10 @@ func sendPing(ctx context.Context, dialer *transport.Dialer, address string) (ti
 	return slices.Min(roundTrips), nil
 }
 
-// sendFlow sends as fast as TCP allows for flowDuration.
-func sendFlow(conn *transport.Conn) error {
+// sendFlow sends up to byteCount as fast as TCP allows, for at most flowDuration.
+func sendFlow(conn *transport.Conn, byteCount int) error {
 	err, chunk := conn.SetUnsentLimit(chunkBytes), make([]byte, chunkBytes)
-	for endAt := time.Now().Add(flowDuration); err == nil && time.Now().Before(endAt); {
+	for endAt := time.Now().Add(flowDuration); err == nil && byteCount > 0 && time.Now().Before(endAt); byteCount -= chunkBytes {
 		_, err = conn.Write(chunk)
 	}
 	return err

@@ -104,7 +104,8 @@ func (s *surveyor) runStep(ctx context.Context, probes []locality.Probe) []local
 }
 
 func decodeResult(kind locality.Kind, encoded *surveypb.Result) locality.Result {
-	if encoded.GetFailure() != "" || (kind == locality.KindTrain && encoded.GetBytesPerSecond() == 0) {
+	isTrain := kind == locality.KindTrain || kind == locality.KindLongTrain
+	if encoded.GetFailure() != "" || (isTrain && encoded.GetBytesPerSecond() == 0) {
 		return locality.Result{Outcome: locality.OutcomePathFailed}
 	}
 	return locality.Result{

@@ -75,14 +75,14 @@ func TestProbeMeasuresAPathWithoutRouters(t *testing.T) {
 	f := newTestFleet(t)
 	from, to := f.startService(t, topology.Member{Name: "a"}), f.startService(t, topology.Member{Name: "b"})
 	var step []locality.Probe
-	for _, kind := range []locality.Kind{locality.KindTrain, locality.KindHops, locality.KindFlow, locality.KindPing} {
+	for _, kind := range []locality.Kind{locality.KindTrain, locality.KindLongTrain, locality.KindHops, locality.KindFlow, locality.KindPing} {
 		step = append(step, locality.Probe{From: from.config.Self, To: to.config.Self, Kind: kind})
 	}
 	results := (&surveyor{Service: to}).runStep(t.Context(), step)
 	for index, actual := range results {
 		require.Equal(t, locality.OutcomeMeasured, actual.Outcome)
 		require.Zero(t, actual.HopCount)
-		require.Equal(t, step[index].Kind == locality.KindTrain, actual.BytesPerSecond > 0)
+		require.Equal(t, index < 2, actual.BytesPerSecond > 0)
 	}
 }
 
