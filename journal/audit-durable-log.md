@@ -54,7 +54,7 @@ The random histories found only 2, 8 and 9. Findings 3 and 6 came from reading t
 | 5 | One of three trackers is down, and a second reboots cleanly. Commands wait for the first or a recovery, although the third has kept running. The reboot could be an old snapshot. | [Fixed](durable-log.md#a-reboot-beside-an-absent-voter); the script passes |
 | 7 | A sole tracker can dial no server. The group then has two voters: without the origin, `rollback` fails, and without the tracker no server switches. | Fixed; both scripts pass |
 | 4 | A `deploy` arrives every 3 s, and a download takes 8 s. No server activated for 60 s; with `publish`, each did at least every 18 s. | Open; the manual states it |
-| 2 | On a flat network with some slow ports, the survey moved servers to another site, and `status` asked to correct their labels. | Open: after `340b76e3`, it recurred in 1 of 10 histories |
+| 2 | On a flat network with some slow ports, the survey moved servers to another site, and `status` asked to correct their labels. | It recurred after `340b76e3` in 1 of 10 histories. [Fixed](labels.md#evidence-that-no-port-or-busy-host-can-produce) in `3014fa4b`. |
 | 9 | Two channels roll out at once. Two of a rack's three subscribers of one channel ran its hooks together, although its limit was one; the rack's own limit held. By reading, `takeSlot` skips both limits for a server that has any grant. | Open; seen once, and a unit test confirms the cause |
 | 8 | `rollout_succeeded` preceded by 2.5 s the activation on a reachable server that had no release of the channel yet. `--wait` awaited it. | Intended by the code; reported as missing from the manual |
 
