@@ -82,4 +82,6 @@ Quiet, three runs each, beside one or more other fleets. The first three rows ar
   Ignoring all delay, a larger budget, a larger bound on the count and 0.5 s more target latency each left it above 1.9 (busy). Next: let a new link start with the connection count that the scheduler has seen for its site, as it does with the round trip.
 - **150 ms** loses 4.3 of its 7.2 spare seconds at the start, and headers and loss take 1.4. The draft, the manifest and the first pieces each wait for an offer and for a handshake with another server, so the first piece is leased after 1.3 to 2.1 s and arrives after 3.4 s.
 - **Contended hosts.** When the host held back 1 to 10 of the 32 cores, the 1 Gbit case took 1.7 floors or more. The delay line stalls then, and the windows take that for a queue.
+- **Policers** took longer than at `575d27ee` in single runs with 300 MB and two sites: 1.41 against 1.33 for each connection, and 1.25 against 1.21 for each pair of hosts.
+  With one rack of three servers in each site, 40 ms apart, the second took 3.1 against 2.4, with or without BBR. The origin then sends nearly everything over its three pairs with the rack beside it. The change that causes this was not identified.
 - The lab has no setting that refuses BBR; the CUBIC runs used a build without the call. BBR beside a service on a lossy path was not measured. On a path without random loss it is never selected.
