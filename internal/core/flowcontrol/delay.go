@@ -2,6 +2,7 @@ package flowcontrol
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,9 @@ const (
 	maxClockDrift  = 750 * time.Microsecond
 	minRouteChange = 8 * time.Millisecond
 
+	// The typical queue doubles or halves towards the samples once per typicalQueuePeriod.
+	typicalQueuePeriod = 500 * time.Millisecond
+
 	// The delay of an unloaded path varies too. That noise is taken to be minNoise plus TCP's least round trip to the site, and at most maxNoise.
 	minNoise = 400 * time.Microsecond
 	maxNoise = 3 * time.Millisecond
@@ -25,7 +29,9 @@ const (
 type Delay struct {
 	// Queue is the queueing delay in the direction of the data, less the noise. It is zero for an empty queue.
 	Queue time.Duration
-	// LatestQueue is the same for the latest probe alone, which shows a new queue sooner.
+	// TypicalQueue is its median over the last seconds.
+	TypicalQueue time.Duration
+	// LatestQueue is Queue for the latest probe alone, which shows a new queue sooner.
 	LatestQueue     time.Duration
 	JitterTolerance time.Duration // of the latest probe
 	// RoundTrip is the current round trip, and BaseRoundTrip that without any queue.
@@ -116,8 +122,12 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 		hiddenQueue = max(e.roundTrip.getBase()-site.roundTrip.getBase()-noise, 0)
 	}
 	emptyDelay := e.oneWay.getBase() - hiddenQueue/2 + noise
+	queue, typical := max(e.oneWay.getCurrent()-emptyDelay, 0), e.delay.TypicalQueue
+	factor := math.Exp2(min(now.Sub(e.delay.MeasuredAt).Seconds()/typicalQueuePeriod.Seconds(), 1))
+	typical = min(max(queue, time.Duration(float64(typical)/factor)), time.Duration(float64(typical)*factor))
 	e.delay = Delay{
-		Queue:           max(e.oneWay.getCurrent()-emptyDelay, 0),
+		Queue:           queue,
+		TypicalQueue:    max(typical, minNoise),
 		LatestQueue:     max(oneWay-emptyDelay, 0),
 		RoundTrip:       e.roundTrip.getCurrent(),
 		BaseRoundTrip:   e.roundTrip.getBase() - hiddenQueue,

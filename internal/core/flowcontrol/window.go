@@ -98,14 +98,15 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	return int(min((max(math.Floor(windowBytes/segmentBytes), 1)+spareSegmentShare)*segmentBytes, MaxWindowBytes))
 }
 
-// computeBudget returns the bytes that the link may keep queued. A queue beyond the one that the budget
-// explains at the mean rate is a burst of other traffic, and shrinks it.
+// computeBudget returns the bytes that the link may keep queued. A queue beyond the typical one, and beyond
+// the one that the budget explains at the mean rate, is a burst of other traffic, and shrinks it.
 func (w *Window) computeBudget(sample Sample) float64 {
 	budgetBytes := max(float64(sample.BudgetBytes), float64(minBudgetSegmentCount*sample.SegmentBytes)-w.pathBytes/2)
 	if sample.Delay.Queue == 0 || w.meanRate == 0 {
 		return budgetBytes
 	}
-	ratio := float64(sample.BudgetBytes) / w.meanRate / (sample.Delay.Queue + maxNoise*3/2).Seconds()
+	usualSeconds := max(float64(sample.BudgetBytes)/w.meanRate, 1.5*sample.Delay.TypicalQueue.Seconds())
+	ratio := usualSeconds / (sample.Delay.Queue + maxNoise*3/2).Seconds()
 	return budgetBytes * min(ratio*ratio, 1)
 }
 
