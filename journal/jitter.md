@@ -22,7 +22,7 @@ Three designs let each link estimate the jitter itself. All filled a jittery pat
 To every other link that looks exactly like jitter. One link's tolerance raises the queue, the others adopt it, and the base delay then absorbs the rest.
 The drains failed because a link with a larger window than it uses, or with many connections of one segment each, does not drain.
 
-## What the scheduler can know
+## What the scheduler can know: a search through four tolerances
 
 The sum of a site's imports has no siblings. A delay at the full rate is the rollout's own, and a delay at a lower rate is not.
 
@@ -42,8 +42,51 @@ Three corrections followed from further runs:
 It costs a queue of up to 21 ms in the first seconds of a rollout into a remote site, and on a jittery path about 0.4 s each time that a lower step is tried. Starting at 0 would spare the first, but the sum then never shows a best rate.
 A site without imports from other sites keeps no tolerance, so the service scenarios inside a site are as before.
 
-The simulator models neither jitter nor the tolerance, and runs with `MaxJitterTolerance` 0. With the default, the three more bytes in each directive alone moved at least ten of its seeded cases across their limits, in both directions,
-for example from under 3 floors to 6.4 in `TestHealthyServerAmongMixedDegradationsIsNearItsFloor/1088`. Those cases depend on their seeds more than on the rules that they test.
+That search is in commit `575d27ee`. It slowed the uploads of `service/site-link` 2.0 times instead of 1.7, since every rollout kept 18 or 6 ms queued for its first five seconds.
+
+## The rule that replaced it
+
+From here on, figures are measured on 3 to 5 cores of a virtual machine whose host stole up to a tenth of their time, unless a row says otherwise.
+
+**A long minimum filter is not enough** (reasoned, not built). A standing queue does raise the minimum and jitter does not, but only while the window is too small. A window that fills the link
+also fills the troughs of the jitter with its own queue, and the peaks that remain look like a service's bursts. Filling 96% of the link that way would keep about 9 ms more queued beside a service.
+
+| Rule | Jitter of 20 ms, floors | `service/site-link` |
+|---|---|---|
+| No jitter, for comparison | 1.21 to 1.25 | |
+| A fixed 12 ms | 1.30 to 1.39 in four runs, and 1.67 and 2.63 on a contended host | |
+| One round below 55% of the peak of all imports starts a tolerance | 1.44, 1.48. The racks first exchange their backlog, which hides the collapse for 2 to 4 s. | |
+| Below two thirds, counting only what the remote imports sustain; 30 s if it follows an expiry closely (`0934fc8c`) | 1.47 to 1.75. BBR recovers from each collapse over seconds. | Mostly better than `c0ddc4a6`, but 2 of 25 runs took uploads for jitter, overflowed the queue for the rest of the run, and added 1.4 to 1.6 s to the p99. |
+| **Most imports stay delayed for three rounds, while their rate is below 80% of its peak** | 1.27, 1.31 on one host; 1.38 to 1.59 on another | No such run in 15. See [the benchmarks](../docs/benchmarks.md#sharing-links). |
+
+Beside the service, the median delay of a round alternates between 0 and 3 to 5 ms, because each upload's queue ends as soon as the windows yield. With jitter it is 2 to 8 ms in every round.
+The tolerance derives from the spread of those delays, so a greedy flow's standing queue gets none. At 20 Mbit the first 10 ms cost a hub 0.06 floors (simulated), so the least budget still counts against the tolerance.
+
+## What stands in the way of 1.2
+
+The case takes 20 s, which leaves 3 s beyond the headers.
+
+- CUBIC leaves slow start at the first delay (HyStart), and then grows by 5% per round trip: the imports reach 21, 76, 146, 218 and 310 Mbit/s in their first rounds, and 38, 141, 355 and 393 with Reno, which has no such exit.
+  Reno until the first loss gained about 0.04 floors in one run. It was not kept, since that exit also limits the overshoot that a service feels.
+- The first tolerance must end to protect a service, and the evidence then takes about 2 s in which the remote imports fall to half. That repeats every 30 s.
+- With a tolerance, the remote imports queue at the uplinks, and the imports from the other racks yield to that queue. Even a fixed tolerance was 0.08 floors behind a path without jitter.
+
+Not built: while a tolerance applies, all long links could drain together every 1.25 s and report the delay that remains. That tests the response to our own rate directly, without any collapse, for about 2% of the link.
+Probes on the idle path would cost nothing, but cannot see jitter that starts later.
+
+## The window law
+
+Each change alone, in the model, where a 2 MB upload leaves slow start at 5 ms of queue.
+
+| Change | Before | After |
+|---|---|---|
+| On a long path, no growth while the latest probe shows a queue. The minimum filter shows it two round trips later. | Upload slowdown 2.30 at 40 ms | 1.64. On a short path it cost stalling hosts 5% of the link, so it does not apply there. |
+| A window removes a third of its excess per period, not half | 0.65 of the link with 15 ms of jitter and no tolerance | 0.86 |
+| A deficit widens the window | A queue of 50 ms in the other direction left under 0.6 of the rate | 0.70. Seeking the whole budget gave over 0.9, but slowed the uploads of `service/peak` 1.85 times instead of 1.67 (measured). |
+| The window may fall to half of rate × base round trip | An overestimated rate kept 6 ms queued beyond the noise (measured) | About 4 ms, with the slower gain |
+| Cap the window at rate × round trip when a queue appears | 0.975 of the link between stalling hosts | 0.92. Not kept. |
+
+The startup window, the saturation state and the halving of an idle window are gone; restoring the halving made no difference in six runs. The imports of a rack with a saturated egress were not measured again in a site of hundreds of racks.
 
 ## Busy hosts
 

@@ -25,10 +25,12 @@
 | One burst in the last 5 s, below 80% of the best rate | **Blamed for 11 of 19 s** | Found | | |
 | A queue for 3 s on end, below 80% of the best rate | Not blamed | Missed | | |
 | That, or bursts that recur for 3 s | **Blamed for 4.5 of 9.5 s** | Missed | | 6.6 of 16 s |
-| **That, or a queue of three times our own, for 60% of 3 s** | Not blamed | Not repeated | 14 of 22 s | 5.8 of 16 s |
+| That, or a queue of three times our own, for 60% of 3 s | Not blamed | Not repeated | 14 of 22 s | 5.8 of 16 s |
 
 The hosts' load differed between these runs (averages of 75 to 370 on 32 cores), and the first had the highest. Steady traffic on a link that was never seen idle looks like a slower link, and counts as `network`.
-On an idle path with 20 ms of jitter, the last rule blamed other traffic for 0.6 of 20 s, with the earlier flow control, and for none of 14.8 s once pieces were spread over connections.
+On 43 separate machines without any other traffic, the last rule blamed it for 46 of 71 s, at 90% of the uplinks' rate: the hosts' tunnels caused the long delays, and one site's links were enough.
+**So only a queue below 80% of the best rate counts, and only at the racks that set the pace.** A greedy flow then shows once the probes of the queue budget have found a higher rate.
+On an idle path with 20 ms of jitter, the earlier rule blamed other traffic for 0.6 of 20 s, with the earlier flow control, and for none of 14.8 s once pieces were spread over connections.
 
 ## Checks against a known cause
 
