@@ -62,6 +62,12 @@ also fills the troughs of the jitter with its own queue, and the peaks that rema
 Beside the service, the median delay of a round alternates between 0 and 3 to 5 ms, because each upload's queue ends as soon as the windows yield. With jitter it is 2 to 8 ms in every round.
 The tolerance derives from the spread of those delays, so a greedy flow's standing queue gets none. At 20 Mbit the first 10 ms cost a hub 0.06 floors (simulated), so the least budget still counts against the tolerance.
 
+### In the simulator
+
+`network/jitter` with 2 GB takes 1.06 to 1.08 floors with up to 20 ms of jitter or 1% loss, and 1.12 to 1.15 with 50 ms; without a tolerance, about 1.5 (simulated). Its windows open at once, so it misses the costs below.
+Scenarios without jitter or loss still run without a tolerance. With it, two tests on seeds that lie at their limits changed sides: `queue and timeouts follow stalls` (a median of 1.588, limit 1.58),
+and the expected failure `TestSiteRecoversAtOnceWhenOneOfItsTwoRacksBecomesSlow` (1.18 and 1.20, target 1.2). All others passed.
+
 ## What stands in the way of 1.2
 
 The case takes 20 s, which leaves 3 s beyond the headers.

@@ -111,6 +111,7 @@ func (s *server) openDownload(source *server) *download {
 
 func (d *download) requestPiece(action swarm.FetchPiece) {
 	r := &request{FetchPiece: action}
+	d.ends[0].jitterTolerance = action.JitterTolerance
 	d.requests = append(d.requests, r)
 	d.addBudget(r.QueueBudgetBytes)
 	c := d.ends[0].findShared(r.Content)
@@ -209,7 +210,8 @@ func (d *download) receiveSegment(arrived *packet) {
 			delay += l.getQueueDelay(now)
 		}
 	}
-	arrived.kind, arrived.senderEnd = packetAcknowledgement, 0
+	queueDelay := d.computePerceivedQueue(arrived)
+	arrived.kind, arrived.senderEnd, arrived.queueDelay = packetAcknowledgement, 0, queueDelay
 	arrived.moveToShard(d.shards[1], now+delay)
 
 	d.receivedBytes += arrived.byteCount
@@ -220,7 +222,7 @@ func (d *download) receiveSegment(arrived *packet) {
 		d.countCrossSiteBytes(0, answered)
 		d.addBudget(-answered.QueueBudgetBytes)
 		if !answered.isCancelled {
-			d.ends[0].decodePiece(answered, arrived.queueDelay/queueScale)
+			d.ends[0].decodePiece(answered, queueDelay/queueScale)
 		}
 	}
 }
@@ -255,7 +257,7 @@ func (d *download) acknowledgeSegment(acknowledged *packet) {
 	roundTrip, transitTime := now-acknowledged.sentAt, float64(d.baseRoundTrip)
 	if d.baseRoundTrip >= minDistantRoundTrip { // the window doubles while the segments meet no queue
 		gain := max(2-float64(acknowledged.queueDelay)/float64(queueScale*d.simulation.options.Tuning.QueueDelayTarget), 1)
-		transitTime = gain * float64(roundTrip-acknowledged.queueDelay)
+		transitTime = gain * float64(max(roundTrip-acknowledged.queueDelay, 0))
 	}
 	d.transitBytes = int(float64(acknowledged.inFlightBytes) * transitTime / float64(roundTrip))
 	d.inFlight, d.inFlightBytes = d.inFlight-1, d.inFlightBytes-acknowledged.byteCount

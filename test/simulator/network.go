@@ -32,6 +32,7 @@ type link struct {
 
 	isPolicer bool // drops instead of queueing, so a receiver sees no delay
 	competingLoad
+	impairment
 }
 
 func (l *link) getSpareRate() float64 { return l.bitsPerSecond * l.share * (1 - l.streamShare) }

@@ -11,6 +11,7 @@ type packet struct {
 	path        []*link
 	byteCount   int
 	queueDelay  time.Duration // of a segment, times queueScale
+	jitter      time.Duration
 	maxDelay    time.Duration // of a queue that is not congested
 	kind        packetKind
 	senderEnd   uint8
@@ -41,6 +42,7 @@ func (c *connection) newPacket(kind packetKind, end, byteCount int) (p *packet) 
 	}
 	p.shard, p.connection, p.path, p.maxDelay = sender, c, c.paths[end], c.simulation.Topology.Queue.Duration
 	p.kind, p.senderEnd, p.byteCount, p.queueDelay, p.stalledFor, p.isCongested = kind, uint8(end), byteCount, 0, 0, false
+	p.jitter = 0
 	if isDropped := c.simulation.isDropped; isDropped != nil && isDropped(c, byteCount) {
 		p.path = []*link{{shard: sender}}
 	}
@@ -91,7 +93,7 @@ func (p *packet) enterLink() {
 		}
 		return
 	}
-	wireBytes, delay, isMessage := float64(p.byteCount)*wireOverhead, l.delay, p.kind != packetSegment
+	wireBytes, delay, isMessage := float64(p.byteCount)*wireOverhead/(1-l.lossShare), l.delay+p.applyImpairment(l), p.kind != packetSegment
 	if isMessage {
 		wireBytes, delay = wireBytes+messageOverhead, delay+l.competingDelay
 	} else if !l.isPolicer {

@@ -42,6 +42,7 @@ type server struct {
 	isPaused         bool
 	backlog          []func() // deferred until the process resumes
 	timerAt          time.Duration
+	jitterTolerance  time.Duration // of the latest fetch
 	decoderBusyUntil time.Duration
 
 	connections []*connection
