@@ -50,7 +50,7 @@ func (r testRack) runModel(model linkModel, duration time.Duration) (rateShare, 
 		rate, queueSeconds := model(r.budget.getBytes(&r.ingress))
 		rateShare, budgetBytes = rateShare+weight*rate/testLinkRate, budgetBytes+weight*r.budget.getBytes(&r.ingress)
 		r.ingress.addQueueSample(r.now, rate*interval.Seconds(), tuning.ScaleDuration(time.Second, queueSeconds))
-		r.ingress.observeQueue(r.now)
+		r.ingress.observeQueue(r.now, tuning.ScaleDuration(time.Second, queueSeconds))
 		r.budget.checkRound(r.now, &r.ingress)
 	}
 	return rateShare, budgetBytes
@@ -85,6 +85,16 @@ func TestBudgetFollowsALinkThatBecameSlow(t *testing.T) {
 	r.runModel(modelConstantLoad(0), 20*time.Second)
 	r.runModel(modelConstantLoad(0.5), maxCapacityAge+time.Minute)
 	assert.InEpsilon(t, r.Tuning.QueueDelayTarget.Seconds()*testLinkRate/2, r.budget.getBytes(&r.ingress), 0.1)
+}
+
+func TestRetransmittedProbesAreNoOtherTraffic(t *testing.T) {
+	r := startRack()
+	r.runModel(modelConstantLoad(0), 10*time.Second)
+	for range 30 {
+		r.runModel(func(float64) (float64, float64) { return testLinkRate / 4, 0.2 }, r.Tuning.CheckInterval)
+		r.runModel(func(float64) (float64, float64) { return testLinkRate / 4, 0 }, 4*r.Tuning.CheckInterval)
+		assert.Empty(t, r.ListYieldingLinks())
+	}
 }
 
 func TestOnlyALinkWithOtherTrafficIsYielding(t *testing.T) {

@@ -178,7 +178,7 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	}
 	for _, w := range t.windows {
 		w.addQueueSample(s.now, wireBytes, queueDelay)
-		w.observeQueue(s.now)
+		w.observeQueue(s.now, queueDelay)
 	}
 	for _, w := range windows {
 		w.addCompletion(s.now, wireBytes, latency, targetLatency)

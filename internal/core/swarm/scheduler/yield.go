@@ -43,9 +43,10 @@ func (s *Scheduler) ListYieldingLinks() []YieldingLink {
 
 // observeQueue records whether the transfers on w's link show other traffic: they meet a queue well below a rate that they have reached.
 // A delay near that rate is their own queue, jitter or a busy host. The probes of the queue budget find the rate that a standing queue hides.
-func (w *window) observeQueue(now time.Time) {
+func (w *window) observeQueue(now time.Time, queueDelay time.Duration) {
 	var evidence float64
-	if w.queueDelay > w.tuning.QueueDelayTarget && w.sustainedRate < yieldingRateShare*w.capacity {
+	isQueued := queueDelay > 0 && w.queueDelay > w.tuning.QueueDelayTarget // A few retransmitted probes raise the average alone.
+	if isQueued && w.sustainedRate < yieldingRateShare*w.capacity {
 		evidence = 1
 	}
 	weight := min(now.Sub(w.evidenceAt).Seconds()/evidencePeriod.Seconds(), sampleWeight)
