@@ -16,6 +16,8 @@ const (
 	// A server has had more work if it has received moreWorkFactor times the typical bytes, and minMoreWorkShare of the release more.
 	moreWorkFactor   = 1.5
 	minMoreWorkShare = 0.1
+	// Packet loss is the cause of lossTimeFactor times the time that was counted for it. A retransmitted probe looks like a queue, which stops that count for a second.
+	lossTimeFactor = 5
 )
 
 // DelayCause is why a server was later than the median one.
@@ -107,7 +109,7 @@ func (p *progress) explainDelay(server *serverProgress, typical baseline) (Delay
 		return found.cause, detail
 	case p.isBehindItsRack(server, typical.tolerance):
 		return DelaySlowerMachine, fmt.Sprintf("its port: %s more on transfers, and its rack had the pieces sooner", duration)
-	case 2*(p.findRackLossTime(server)-typical.times[timeuse.Retransmitting]) > excess.Sum():
+	case lossTimeFactor*(p.findRackLossTime(server)-typical.times[timeuse.Retransmitting]) > excess.Sum():
 		return DelayWaiting, fmt.Sprintf("packet loss on the path to its rack: %s more on transfers", duration)
 	default:
 		return DelayWaiting, fmt.Sprintf("its rack's uplink or the path to it: %s more on transfers", duration)

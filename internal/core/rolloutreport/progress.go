@@ -59,7 +59,7 @@ type progress struct {
 
 	// downloadActivity is the longest in the last reports of the servers that are downloading.
 	downloadActivity *timeuse.Activity
-	isLossLimited    bool // most imports of those servers
+	isLossLimited    bool // the imports of those servers
 	isRestored       bool // until the first step of this process
 }
 
@@ -224,7 +224,7 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 		state.HeadTimes = new(state.sumTimes())
 	}
 	if activity := downloadTimes.FindLongest(); activity != timeuse.Idle {
-		state.downloadActivity, state.isLossLimited = &activity, downloadTimes[timeuse.Retransmitting] > downloadTimes[timeuse.Importing]
+		state.downloadActivity, state.isLossLimited = &activity, lossTimeFactor*downloadTimes[timeuse.Retransmitting] > downloadTimes[timeuse.Importing]
 	}
 	r.Report.IsEndLate = 2*lateCount > len(state.Servers)
 	return counts
