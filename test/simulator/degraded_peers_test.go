@@ -77,6 +77,7 @@ func TestHealthyServerAmongMixedDegradationsIsNearItsFloor(t *testing.T) {
 	}
 	slices.Sort(floors)
 	require.LessOrEqual(t, floors[len(floors)*3/4], 3.0, "third quartile of %.1f", floors)
+	require.Less(t, slices.Max(floors), 8.0)
 }
 
 func TestDirectImportsAmongDegradedPeersEnterASiteOnce(t *testing.T) {

@@ -140,7 +140,7 @@ func TestScenariosMeetLimits(t *testing.T) {
 		"a sole holder's site imports each piece once": {"network/sole-holder", nil, 0, getLastSiteCopies, 1.05},
 		"busy relays starve no site":                   {"random/5009", []string{"topology.rack_sizes = [2, 1, 3]", `release.size = "800MB"`, `release.piece_size = "256KiB"`}, 0, getSingleCopyBounds, 1.15},
 		"a finished content delays no other":           {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
-		"busy sites do not overload each other":        {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 4", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
+		"busy sites do not overload each other":        {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
 		"two channels share the links":                 {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
 		"a stream keeps the links full":                {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
 		"a stream imports no reused piece":             {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
@@ -169,6 +169,7 @@ func TestStalledAgentsCauseNoTransit(t *testing.T) {
 	}
 	slices.Sort(copies)
 	assert.Less(t, copies[len(copies)-2], 1.1, "the second highest of %.3f", copies) // one seed in 30 has a trial
+	assert.Less(t, slices.Max(copies), 1.3)
 }
 
 // The limits of these cases look like a full uplink, or are not in the network at all.

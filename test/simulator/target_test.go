@@ -66,6 +66,11 @@ func TestEveryGeneratedTargetMeetsItsLimits(t *testing.T) {
 	for _, network := range []string{"13", "407", "1019"} {
 		actual := measureTarget(t, "target/small/"+network, Options{Seed: *firstSeed, PieceScale: 32})
 		require.Less(t, actual.SiteLinkCopies.Value, maxLinkCopies, network)
+		require.Less(t, actual.NodeCores.Value, float64(maxNodeCores), network)
+		require.Less(t, actual.PathBounds.Value, 1.7, network)
+		if network != "407" {
+			require.Less(t, actual.UplinkInCopies.Value, maxLinkCopies, network)
+		}
 		pathBounds = append(pathBounds, actual.PathBounds.Value)
 	}
 	slices.Sort(pathBounds)
@@ -87,6 +92,7 @@ func TestTreeOfManySitesCrossesEachLinkOnce(t *testing.T) {
 	requireMedians(t, func(seed uint64) []result {
 		measurements, err := Run(description, Options{Seed: seed, PieceScale: 32})
 		require.NoError(t, err)
-		return []result{{"copies on a site link", measurements[0].Worst.SiteLinkCopies.Value, maxLinkCopies}}
+		actual := measurements[0].Worst
+		return []result{{"path bounds", actual.PathBounds.Value, 1.45}, {"copies on a site link", actual.SiteLinkCopies.Value, maxLinkCopies}}
 	})
 }
