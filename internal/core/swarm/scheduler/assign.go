@@ -83,8 +83,7 @@ func (p *pass) listDestinations(racks []*rackContent) (destinations []destinatio
 // updateSeedYield decides whether another site yields the seed. A site behind a slower link is always furthest behind, so it would get
 // second copies from the seed while the racks wait for first ones. It yields until it has nearly all that the racks have.
 func (p *pass) updateSeedYield(remote *groupContent) {
-	needsSeed := p.covered.Count() < p.advertised.KnownCount &&
-		slices.ContainsFunc(p.content.racks, func(state *rackContent) bool { return state.IsDownloading && !state.isLate })
+	needsSeed := p.covered.Count() < p.advertised.KnownCount && p.hasOtherDownloader(nil)
 	remote.yieldsSeed = p.advertised.HasSeed && !remote.isSibling && (remote.yieldsSeed || needsSeed) &&
 		p.covered.DifferenceCardinality(remote.Pieces) > max(2*uint(len(remote.transfers)+remote.OfferLimit), minSamplePieceCount)
 }

@@ -16,6 +16,7 @@ const minSamplePieceCount = 16
 type memberSample struct {
 	takenAt    time.Time
 	pieceCount uint
+	rate       float64 // pieces per second since the previous sample
 }
 
 // checkLateMembers suspects the members whose estimated completion is LateFactor times as far away as that of a rack peer.
@@ -40,7 +41,9 @@ func (s *Scheduler) checkLateMembers(c *content, state *rackContent) {
 			continue
 		}
 		gainedCount := max(float64(current.pieceCount)-float64(previous.pieceCount), 0)
-		seconds := current.takenAt.Sub(previous.takenAt).Seconds() * float64(h.CountNeeded()) / gainedCount
+		current.rate = gainedCount / current.takenAt.Sub(previous.takenAt).Seconds()
+		samples[m] = current
+		seconds := float64(h.CountNeeded()) / current.rate
 		if gainedCount >= minSamplePieceCount {
 			deadline = min(deadline, period.Seconds()+s.Tuning.LateFactor*seconds)
 		}
@@ -67,6 +70,12 @@ func (s *Scheduler) checkLateMembers(c *content, state *rackContent) {
 	if hasLateMember {
 		s.updateSuspects(state.rack)
 	}
+}
+
+// canWaitForMember reports whether h is late, but will pass on the pieces that only it has before its rack has imported the rest.
+func (state *rackContent) canWaitForMember(h holder) bool {
+	sendableCount := state.memberSamples[h.member].rate * state.estimateRemainingTime().Seconds()
+	return !h.lateUntil.IsZero() && h.uploads.failureCount == 0 && float64(h.Pieces.DifferenceCardinality(state.Pieces)) < sendableCount
 }
 
 func (s *Scheduler) expireLateMember(m *member) {

@@ -175,7 +175,7 @@ func (s *Scheduler) collectPieces(c *content, state *rackContent, holders []hold
 	delay := s.computeDuplicateDelay(state)
 	state.hasUnresolvedSuspect = false
 	for _, h := range suspects {
-		if len(state.importers) > 0 && s.now.Sub(h.suspectedAt) < delay && !state.Pieces.IsSuperSet(h.Pieces) {
+		if len(state.importers) > 0 && (s.now.Sub(h.suspectedAt) < delay || state.canWaitForMember(h)) && !state.Pieces.IsSuperSet(h.Pieces) {
 			state.Pieces.InPlaceUnion(h.Pieces)
 			state.hasUnresolvedSuspect = true
 		}

@@ -90,6 +90,8 @@ func (p *pass) getQuotaShare(state *rackContent, r *receiver) float64 {
 		return p.Tuning.YieldShare
 	case r.isIdle: // it would count as stalled
 		return 1
+	case r.yieldsSeed && p.hasOtherDownloader(state): // which must get the seed's pieces from this rack
+		return p.Tuning.SharedQuotaShare
 	case r.HasSeed, r.hasOtherSources && r.coveredCount >= state.coveredCount, state.hasUnreplicatedPieces:
 		return p.Tuning.SharedQuotaShare
 	case !p.hasBestBase(r): // it finishes last, and has no other source
@@ -97,6 +99,11 @@ func (p *pass) getQuotaShare(state *rackContent, r *receiver) float64 {
 	default:
 		return 1
 	}
+}
+
+// hasOtherDownloader reports whether a rack other than excluded is downloading c, and is not late.
+func (c *content) hasOtherDownloader(excluded *rackContent) bool {
+	return slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state != excluded && state.IsDownloading && !state.isLate })
 }
 
 func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bool) *transfer {
