@@ -114,13 +114,14 @@ func (s *Scheduler) computeAlternativeDeadline(t *transfer) time.Duration {
 	}
 	for from, other := range t.receiver.paths {
 		if other != t.path && other.failureCount == 0 && other.latency > 0 && t.content.canSupply(from, t.piece) {
-			deadline = min(deadline, s.computeDeadline(t, other.latency))
+			// A slow path adds to the rate while the racks can wait, which also covers its slow start.
+			deadline = min(deadline, tuning.ScaleDuration(max(other.latency, s.Tuning.MinQueueTime), s.Tuning.LateFactor)+s.computeCancelDelay(t))
 		}
 	}
 	return deadline
 }
 
-// computeCancelDelay returns how long the late lease t may still run. The other racks wait for a piece that is new to the site too.
+// computeCancelDelay returns how long the racks can wait for the late lease t. The others need a piece that is new to the site too.
 func (s *Scheduler) computeCancelDelay(t *transfer) time.Duration {
 	delay := s.computeDuplicateDelay(t.content.findRack(t.importer.rack))
 	for _, state := range t.content.racks {

@@ -69,9 +69,13 @@ func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewaySha
 
 // computeDistantCost is computeGatewayCost for a transfer between sites. It fills one flow with its largest share of windowSize before
 // it uses the next: on a long path, a flow that runs out of transfers loses its window, and needs many round trips to regain it.
-// A small window uses two flows, so that a slow server can be compared with another.
+// A small window uses several flows, so that a slow server can be compared with another.
 func (s *Scheduler) computeDistantCost(p *port, flows flowCounts, sourceName string, windowSize float64) gatewayCost {
-	cost := computeGatewayCost(p, flows, sourceName, MaxWindow, max(windowSize/s.Tuning.MinFlowCount, min(s.Tuning.InitialWindow, windowSize/2)))
+	flowShare := windowSize / s.Tuning.MinFlowCount
+	if windowSize >= s.Tuning.InitialWindow-1 {
+		flowShare = max(flowShare, min(s.Tuning.InitialWindow, windowSize/2))
+	}
+	cost := computeGatewayCost(p, flows, sourceName, MaxWindow, flowShare)
 	if !cost.isIdleFlow {
 		cost.transferCount = -flows[sourceName]
 	}
