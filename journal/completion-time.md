@@ -127,9 +127,7 @@ Each row disables one rule of `c0ddc4a6`'s scheduler, beside the new neighbor co
 
 Direct imports and their permits were not ablated: a server that reaches only the origin has no other supply. `transit.go` divides caps, and `starved.go` explains stalls.
 
-**The swarm did not shrink.** This work left the parameters at 58 and removed about six constants; with the other changes of this version there are 59 parameters and 128 constants, against 58 and 129 by the same count.
-An estimate exists only for a source that is in use. The rules that gain most all decide when to try one that is not, so comparing completion times cannot replace them.
-Six others gain nothing at real size, but the lab's fault scenarios are short, and would be slower without them.
+That pass left 59 parameters and 128 constants, against 58 and 129. [A second pass](slow-source-rules.md) deleted most of the rules that this table keeps for short rollouts.
 
 ## Results
 
@@ -168,4 +166,4 @@ A new scheduler had counted no imports, so racks that had just joined went befor
 | `TestHealthyServerAmongMixedDegradationsIsNearItsFloor` | Its two expected failures have the regular limit. |
 | `TestLargeRackThatServersJoinMeetsTheTarget`, `TestBypassOfTwoSitesCrossesEachLinkOnce`, `TestSiteSplitsAndMergesDuringARollout` | Expected failures became regular tests. |
 
-**The one-seed tests of large scenarios are chaotic.** During this work `target/small/407` ranged from 1.15 to 1.65, and the copies of `target/sites/101` from 1.05 to 1.35. I compared variants by those single runs, so the passes show less than they seem to, and an unrelated change may fail one.
+**The one-seed tests of large scenarios were chaotic.** During this work `target/small/407` ranged from 1.15 to 1.65, and the copies of `target/sites/101` from 1.05 to 1.35. I compared variants by those single runs, so the passes show less than they seem to. They now [decide on medians](simulator-tests.md).
