@@ -37,6 +37,7 @@ No rule helps where the median lies at the limit. My first version took 106 CPU 
 | 24 seeds of stalled agents, under 1.1 copies | 9 of 10 are, and the worst is under 1.3 | No: one seed in 30 missed |
 | A site that splits, three seeds; entry groups | Two seeds; pieces of 512 KiB instead of 256 | The same limits |
 | The gain of `CatchUpGain`, and of `SharedQuotaShare` | Only their scenarios' limits | The first rule is deleted. The second gains 0 to 0.03 by seed. |
+| The gain of `OverdueTime`, under 2 floors | Under 1.5 floors and 1.1 copies | That parameter now belongs to several rules, and direct imports take as long |
 | Slow transit site, hub, and a hub's new scheduler: expected failures | Regular tests, at 1.25 instead of 1.4, and 6 GB instead of 5 | Stricter |
 
 ## Mutations

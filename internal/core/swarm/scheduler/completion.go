@@ -114,8 +114,11 @@ func (s *Scheduler) computeAlternativeDeadline(t *transfer) time.Duration {
 	}
 	for from, other := range t.receiver.paths {
 		if other != t.path && other.failureCount == 0 && other.latency > 0 && t.content.canSupply(from, t.piece) {
-			// A slow path adds to the rate while the racks can wait, which also covers its slow start.
-			deadline = min(deadline, tuning.ScaleDuration(max(other.latency, s.Tuning.MinQueueTime), s.Tuning.LateFactor)+s.computeCancelDelay(t))
+			supplierDeadline := tuning.ScaleDuration(max(other.latency, s.Tuning.MinQueueTime, s.timeout/2), s.Tuning.LateFactor)
+			if t.site != nil { // A slow link adds to the site's rate while its racks can wait.
+				supplierDeadline += s.computeCancelDelay(t)
+			}
+			deadline = min(deadline, supplierDeadline)
 		}
 	}
 	return deadline
