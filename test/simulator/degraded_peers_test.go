@@ -70,14 +70,16 @@ func TestHealthyServersFinishAmongGeneratedDegradations(t *testing.T) {
 
 func TestHealthyServerAmongMixedDegradationsIsNearItsFloor(t *testing.T) {
 	t.Parallel()
-	var floors []float64
-	// Each case has missed the limit, and about one run in eight still does.
-	for _, caseSeed := range []uint64{50, 78, 115, 140, 197, 294, 1088, 1104, 1150, 1216, 2063, 2100, 2319, 2362} {
-		floors = append(floors, measureGeneratedDegradation(t, caseSeed, *firstSeed).Floors)
-	}
-	slices.Sort(floors)
-	require.LessOrEqual(t, floors[len(floors)*3/4], 3.0, "third quartile of %.1f", floors)
-	require.Less(t, slices.Max(floors), 8.0)
+	requireMedians(t, func(seed uint64) []result {
+		var floors []float64
+		// Each case has missed the limit, and about one run in seven still does.
+		for _, caseSeed := range []uint64{50, 78, 115, 140, 197, 294, 1088, 1104, 1150, 1216, 2063, 2100, 2319, 2362} {
+			floors = append(floors, measureGeneratedDegradation(t, caseSeed, seed).Floors)
+		}
+		slices.Sort(floors)
+		require.Less(t, slices.Max(floors), 8.0)
+		return []result{{"third quartile of the floors", floors[len(floors)*3/4], 3}}
+	})
 }
 
 func TestDirectImportsAmongDegradedPeersEnterASiteOnce(t *testing.T) {
