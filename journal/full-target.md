@@ -71,3 +71,29 @@ The judge is unchanged, and counts these as misses.
 - A rack sent up to 5.8 copies, against 2.0 in the earlier full runs of other seeds. Keeping transfers on open connections may concentrate exports; that was not checked.
 - Several sites that bypass one hub import some pieces twice: 1.36 copies in `target/small/1019` at scale 16.
 - After an outage a link starts as slowly as at first, and 1 to 2 s later.
+
+## The results of `c0ddc4a6`
+
+Simulated single runs, with faults.
+
+| Scenario | Scale | Path bounds: origin's site | Other sites | Late servers | Copies: site link | Into a rack | Out of a rack | Cores |
+|---|---|---|---|---|---|---|---|---|
+| `target/1` | 64 | **1.53** | **1.23** | **1.32** | 1.07 | **1.17** | 1.96 | 0.35 |
+| `target/101` | 64 | **1.56** | **1.97** | **1.92** | **1.83** | **1.16** | 1.38 | 0.38 |
+| `target/1TB/101`, unfinished | 64 | **1.96** | | **1.32** | | | | |
+| `target/sites/101` | 16 | **1.24** | 1.19 | **1.32** | 1.04 | 1.07 | 1.57 | 0.36 |
+| `target/sites/203` | 16 | 1.14 | 1.17 | 1.11 | 1.06 | 1.03 | 3.04 | 0.07 |
+| `target/small/101` | 8 | 1.13 | 1.07 | 1.01 | 1.01 | 1.00 | 1.97 | 0.11 |
+| `target/small/203` | 8 | 1.18 | 1.14 | 1.10 | 1.02 | 1.13 | 1.56 | 0.31 |
+| `target/small/305` | 8 | 1.17 | **1.46** | 1.17 | 1.00 | **1.53** | 1.61 | 0.34 |
+| `target/small/407` | 8 | **1.62** | 1.11 | 1.12 | 1.01 | **1.25** | 2.46 | 0.10 |
+| `target/small/509` | 8 | 1.17 | 1.13 | 1.10 | 1.00 | 1.01 | 1.46 | 0.19 |
+| `target/small/611` | 8 | 1.14 | 1.17 | 1.08 | 1.05 | 1.13 | 2.63 | 0.11 |
+| `target/small/713` | 8 | **1.21** | **1.25** | 1.13 | 1.00 | 1.00 | 1.51 | 0.32 |
+| `target/small/815` | 8 | **1.32** | **1.31** | 1.16 | 1.02 | 1.02 | 1.41 | 0.31 |
+| `target/small/917` | 8 | 1.17 | 1.15 | 1.11 | 1.01 | 1.00 | 1.24 | 0.32 |
+| `target/small/1019` | 8 | 1.18 | **1.30** | 1.10 | 1.01 | 1.00 | 1.96 | 0.33 |
+| `target/small/1121` | 8 | 1.07 | 1.12 | **1.20** | 1.02 | 1.01 | 2.64 | 0.08 |
+| `target/small/1223` | 8 | **1.24** | 1.20 | 1.10 | 1.01 | 1.02 | 1.93 | 0.32 |
+
+Of the 24 other sites, 21 are within 1.2 in `target/1`, and 7 in `target/101`. That run had `--tune PassInterval=10ms`, and the one of 1 TB 25 ms. The latter was ended after 24 CPU minutes, with four sites complete.

@@ -88,7 +88,7 @@ func (s *Scheduler) expireLateMember(m *member) {
 // computeDeadline returns the age at which the lease t is late, if another importer would complete it in latency.
 // A new connection to another site needs several round trips to reach its rate.
 func (s *Scheduler) computeDeadline(t *transfer, latency time.Duration) time.Duration {
-	deadline := tuning.ScaleDuration(max(latency, s.Tuning.MinQueueTime), s.Tuning.LateFactor)
+	deadline := s.computeLateTime(latency)
 	if t.site != nil {
 		deadline += slowStartRoundCount * min(cmp.Or(t.site.baseLatency, s.Tuning.InitialLatency), s.Tuning.MinQueueTime)
 	}
@@ -114,7 +114,7 @@ func (s *Scheduler) computeAlternativeDeadline(t *transfer) time.Duration {
 	}
 	for from, other := range t.receiver.paths {
 		if other != t.path && other.failureCount == 0 && other.latency > 0 && t.content.canSupply(from, t.piece) {
-			supplierDeadline := tuning.ScaleDuration(max(other.latency, s.Tuning.MinQueueTime, s.timeout/2), s.Tuning.LateFactor)
+			supplierDeadline := s.computeLateTime(max(other.latency, s.timeout/2))
 			if t.site != nil { // A slow link adds to the site's rate while its racks can wait.
 				supplierDeadline += s.computeCancelDelay(t)
 			}
@@ -142,38 +142,48 @@ func (w *window) isLate(now time.Time) bool {
 
 // checkLateRacks marks the racks of c that will complete their next piece, or their download, LateFactor times as late as another.
 func (s *Scheduler) checkLateRacks(c *content) {
-	isLate := func(own, other time.Duration) bool {
-		return own > tuning.ScaleDuration(max(other, s.Tuning.MinQueueTime), s.Tuning.LateFactor)
-	}
-	lowestLatency := time.Hour
 	for _, state := range c.racks {
-		state.pieceLatency = s.estimatePieceLatency(state)
-		lowestLatency = min(lowestLatency, cmp.Or(state.pieceLatency, time.Hour))
-	}
-	for _, state := range c.racks {
+		state.isSlow = state.IsDownloading && s.hasLateImports(c, state)
 		// Rates alone would also select a rack whose window is still growing, and times alone one that has started late.
-		state.isLate = state.IsDownloading && (isLate(state.pieceLatency, lowestLatency) || slices.ContainsFunc(c.racks, func(other *rackContent) bool {
+		state.isLate = state.isSlow || (state.IsDownloading && slices.ContainsFunc(c.racks, func(other *rackContent) bool {
 			isFaster := !other.hasUnreplicatedPieces && len(other.sources) > 0 && other.rack.ingress.peakRate > 2*state.rack.ingress.peakRate
-			return isFaster && isLate(state.estimateRemainingTime(), other.estimateRemainingTime())
+			return isFaster && state.estimateRemainingTime() > s.computeLateTime(other.estimateRemainingTime())
 		}))
 	}
 }
 
-// estimatePieceLatency returns the latency of the fastest path that state's rack is using, or zero without any.
-func (s *Scheduler) estimatePieceLatency(state *rackContent) (lowest time.Duration) {
-	for _, p := range state.paths {
-		latency := p.latency
-		switch {
-		case p.transferCount == 0 && s.now.Sub(p.usedAt) > s.Tuning.OverdueTime:
-			continue
-		case p.failureCount > 0:
-			latency = max(latency, s.now.Sub(cmp.Or(p.succeededAt, p.firstUsedAt)))
-		case p.transferCount > 0:
-			latency = max(latency, s.now.Sub(p.waitingSince))
+// computeLateTime returns the duration above which some work is late, if an alternative would complete it in reference.
+func (s *Scheduler) computeLateTime(reference time.Duration) time.Duration {
+	return tuning.ScaleDuration(max(reference, s.Tuning.MinQueueTime), s.Tuning.LateFactor)
+}
+
+// hasLateImports reports whether even the fastest path into state's rack is late against that of another rack from one of its suppliers.
+// Paths from other suppliers are no reference, since a long link is slower than a rack of the site.
+func (s *Scheduler) hasLateImports(c *content, state *rackContent) bool {
+	lowestLatency, lowestReference := time.Hour, time.Hour
+	for from, own := range state.paths {
+		if latency := s.estimateLatency(own); latency > 0 {
+			lowestLatency = min(lowestLatency, latency)
+			for _, other := range c.racks {
+				lowestReference = min(lowestReference, cmp.Or(s.estimateLatency(other.paths[from]), time.Hour))
+			}
 		}
-		lowest = min(cmp.Or(lowest, latency), cmp.Or(latency, lowest))
 	}
-	return lowest
+	return lowestLatency > s.computeLateTime(lowestReference)
+}
+
+// estimateLatency returns how long the next transfer on p will take, or zero if p is not in use.
+func (s *Scheduler) estimateLatency(p *path) time.Duration {
+	switch {
+	case p == nil || (p.transferCount == 0 && s.now.Sub(p.usedAt) > s.Tuning.OverdueTime):
+		return 0
+	case p.failureCount > 0:
+		return max(p.latency, s.now.Sub(cmp.Or(p.succeededAt, p.firstUsedAt)))
+	case p.transferCount > 0:
+		return max(p.latency, s.now.Sub(p.waitingSince))
+	default:
+		return p.latency
+	}
 }
 
 func (c *content) isRackLate(r *rack) bool {

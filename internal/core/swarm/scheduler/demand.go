@@ -82,12 +82,11 @@ func (s *Scheduler) updateDemand(c *content) {
 	}
 	unneeded.Copy(advertised.Pieces)
 	// Offers that only a slow rack needs would wait for it, and exhaust the site's offer limit.
-	isSlow := func(state *rackContent) bool { return state.isLate && state.pieceLatency > s.Tuning.OverdueTime }
 	hasFastRack := slices.ContainsFunc(c.racks, func(state *rackContent) bool {
-		return state.IsDownloading && !isSlow(state) && c.hasBestBase(&state.receiver)
+		return state.IsDownloading && !state.isSlow && c.hasBestBase(&state.receiver)
 	})
 	for _, state := range c.racks {
-		if state.IsDownloading && (!isSlow(state) || !hasFastRack) {
+		if state.IsDownloading && (!state.isSlow || !hasFastRack) {
 			c.requestMissingPieces(state)
 		}
 	}

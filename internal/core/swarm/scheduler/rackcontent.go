@@ -33,9 +33,10 @@ type rackContent struct {
 	hasUnreplicatedPieces bool
 	// isBlocked is set while the rack fails to pass its pieces on, so that the site imports them again.
 	isBlocked bool
-	// isLate is set while the rack will complete far later than another. It is then the last choice as a source.
+	// isSlow is set while its imports take far longer than those of another rack.
+	isSlow bool
+	// isLate is set while the rack is slow, or will complete far later than another. It is then the last choice as a source.
 	isLate        bool
-	pieceLatency  time.Duration            // as of checkLateRacks
 	importCount   int                      // completed
 	exportCount   int                      // completed while the rack had no unreplicated pieces
 	memberSamples map[*member]memberSample // as of sampledAt

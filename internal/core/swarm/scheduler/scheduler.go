@@ -14,6 +14,7 @@
 //   - How much may they queue? What the uplink carries in a few milliseconds (budget.go).
 //   - When is one repeated? As late as the remaining time allows (transfer.go).
 //   - Who is too slow? Whoever will complete far later than another would (completion.go).
+//     A source that is not in use has no estimate, and gets a trial (bypass.go, slowrelay.go).
 //   - What may a member fetch without a lease? What the leases leave of the caps (permit.go).
 //
 // A large site is split into groups of racks, each with its own scheduler (group.go), linked by trees (stripe.go). A group treats
