@@ -49,7 +49,7 @@ The durations, gains and factors of the three kinds of trial became `OverdueTime
 - A path is late by its time per piece. With two transfers in flight, a long round trip confirms itself: a bypass stayed at a fifth of its rate.
 - A lease from another site is late as soon as another supplier is faster. A site then lost its slow link's share: 1.30 against 1.19. Inside a site that rule gains: 1.18 against 1.22 on `target/small/917`.
 - One lease beyond a late window, from an unused server. It gained 0.35 at first, and 0.01 once a late window had a deadline.
-- A rack is late if its fastest path is slower than any path of another rack. The only rack with the delta base, behind a long link, would then be late against the racks that it supplies. I found that by reading.
+- A rack is late if its fastest path is slower than any path of another rack. The only rack with the delta base, behind a long link, would then be late against the racks that it supplies: 5.7 floors, against 2.5 before and 2.7 now. No test covered that; I found it by reading.
 - A late rack requests nothing from other sites. With subsets no other rack needs its pieces, and it starved for 4 s.
 
 ## What stands in the way

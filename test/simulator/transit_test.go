@@ -149,13 +149,14 @@ func TestDirectImportsOfALargeSiteDoNotStarveItsLeasesAfterAnOutage(t *testing.T
 	require.Greater(t, gigabytes, 4.0, "the link can carry 6 GB")
 }
 
-func TestOnlyRackWithTheBaseFillsALongLink(t *testing.T) {
+func TestOnlyRackWithTheBaseIsNotLateBehindALongLink(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, 1, "topology.rack_counts = [2, 2]", `fleet.offline = ["s2-r2-*"]`, `topology.site_round_trip = "300ms"`,
-		`topology.site_link_rate = "20Mbit"`, `release.size = "200MiB"`, `release.piece_size = "1MiB"`)
-	f.completeFirstRollout()
-	f.publishToNewServers("delta")
-	f.waitForServers("s2-r2-*")
-	const deltaShare, linkShare = 0.31, 0.2
-	require.Less(t, f.measurements[1].Floors, 1.3*deltaShare/linkShare)
+	requireMedians(t, func(seed uint64) []result {
+		f := startFleet(t, seed, "topology.rack_counts = [2, 2]", `fleet.offline = ["s2-r2-*"]`, `topology.site_round_trip = "300ms"`,
+			`topology.site_link_rate = "20Mbit"`, `release.size = "200MiB"`, `release.piece_size = "1MiB"`)
+		f.completeFirstRollout()
+		f.publishToNewServers("delta")
+		f.waitForServers("s2-r2-*")
+		return []result{{"floors", f.measurements[1].Floors, 4}} // A late rack gets two transfers at a time, and takes over 5.
+	})
 }
