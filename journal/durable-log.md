@@ -19,7 +19,7 @@ The trackers' Raft log lived in memory, because a tracker could be restored from
 | | Every member must answer | A lost origin would stop a rollout after a power loss, against P6. |
 | | A majority continues switches, and commands await the absent | Chosen, if every process has restarted and no disk is known to be lost. |
 | A server without a tracker | Peers relay the request for a confirmation | Chosen: one call, through up to three peers. It also works with a sole tracker down. |
-| | A peer relays its tracker connection | Chosen for grants, which need its reports. One hop, and only while a switch is due. |
+| | A peer relays its tracker connection | Chosen for grants, which need its reports. One hop, and only while a switch is due or a plan is unfinished. |
 
 ## A reboot beside an absent voter
 
@@ -30,7 +30,7 @@ Of three voters, A is down, B returns from a new mount, and C has kept running. 
 | C vouches while a lease lasts | On paper. A reboot takes minutes, and A and B would wait that long after each loss of C. |
 | The leader removes A once it is silent | On paper. It covers a power loss of B, but if A returns after C has failed, a majority of intact disks waits. That is the ordinary promise of Raft. |
 | B leaves a token of its clean stop on its disk | Unsafe: a snapshot taken after the stop has the token (`RETIRES_AS_INTACT`). |
-| B retires at its clean stop, if A is absent | Chosen. It gives up its ID and marks its disk as unverified, so nothing commits without C, which may then admit B with any disk. |
+| B retires at its clean stop, if A is absent | Chosen. It gives up its ID and marks its disk as unverified, so nothing commits without C, which may then continue with A or B on any disk. |
 
 The cost: if C fails too, and A and B return, commands wait for C although B's mount is unchanged. A must have been silent for 2.5 s, so three voters that stop together do not retire.
 C founds the cluster in the step in which it leaves the old one. While it is idle, a founder that merely names it can commit without it (`CUSTODY_OUTLASTS_ID`).

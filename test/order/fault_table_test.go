@@ -111,6 +111,13 @@ func TestPeerRelaysTheGrantsOfAServerWithoutARouteToTheTracker(t *testing.T) {
 	f.publish(0, "v2", "--wait").RequireSuccess(t)
 	require.Contains(t, distant.ReadStderr(), "a peer relays the connection")
 
+	// A server that has switched still reports for its bake.
+	deployment := f.startCommand(0, 0, "deploy", e2e.WriteRelease(t, 1, 1000), "--name", "baked", "--bake", "3s")
+	distant.WaitForStderr(`"release activated" release=baked`)
+	distant.Stop()
+	startNodes(distant)
+	deployment.Wait().RequireSuccess(t)
+
 	changeRoute("delete")
 	f.agents[1].SendSignal(syscall.SIGSTOP)
 	f.publish(0, "v3").RequireSuccess(t)

@@ -86,5 +86,5 @@ func TestTrackerRebootsWhileAnotherIsDown(t *testing.T) {
 	rebooted.runWithoutMount(t, "true")
 	startNodes(rebooted)
 	f.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
-	require.Contains(t, custodian.ReadStderr(), "the retired member has returned")
+	require.Contains(t, custodian.ReadStderr(), "it is the custodian")
 }

@@ -199,7 +199,7 @@ func (r *Replica) tryFounding() {
 		r.founding.ids = nil
 		return
 	}
-	if r.tryFoundingAsCustodian() {
+	if r.node != nil && r.tryFoundingAsCustodian() {
 		return
 	}
 	plan, err := r.planFounding()

@@ -14,7 +14,7 @@ import (
 // If it is one of three voters and another is absent, a reboot would stop the group until that one returns: the disk
 // may come back as a snapshot, which lacks a command that the two have confirmed. So the voter retires. It gives up its
 // ID and marks its disk as unverified, after which no command can be confirmed without the remaining voter, its
-// custodian. For as long as the custodian keeps its own ID, it may found a cluster with the retired member on any disk.
+// custodian. For as long as the custodian keeps its own ID, it has every command, and may found a cluster with either on any disk.
 
 // handover is the state of a process that is about to stop.
 type handover struct {
@@ -117,30 +117,28 @@ func (r *Replica) acceptCustody(known *peer) {
 	}
 }
 
-// tryFoundingAsCustodian founds a cluster with the retired member once that is available, and reports false if the other rules apply.
+// tryFoundingAsCustodian founds a cluster once the members that answer are available, and reports false if the other rules apply.
 // The custodian keeps its ID until then: while it is idle, another founder could confirm commands in a cluster that only names it.
 func (r *Replica) tryFoundingAsCustodian() (isCustodian bool) {
-	retirement := r.identity.GetRetirement()
-	if retirement.GetCustodianId() != r.identity.GetVoterId() {
+	retirement, sets := r.identity.GetRetirement(), r.log.listVoterSets()
+	if retirement.GetCustodianId() != r.identity.GetVoterId() || len(sets) > 1 || !hasVoterID(sets[0], retirement.GetVoterId()) {
 		return false
 	}
-	sets := r.log.listVoterSets()
-	retiredIndex := slices.IndexFunc(sets[0], func(voter *consensuspb.Voter) bool { return voter.GetId() == retirement.GetVoterId() })
-	if len(sets) > 1 || retiredIndex < 0 {
-		return false
+	participants, absent := r.listParticipants(sets[0])
+	own := r.getStatus()
+	others := slices.DeleteFunc(participants, func(found participant) bool { return found.getID() == r.identity.GetVoterId() })
+	isAhead := func(found participant) bool {
+		return found.status.GetGroupId() == own.GetGroupId() && compareLogEnds(found.status, own) > 0
 	}
-	retired := r.findPeer(sets[0][retiredIndex])
-	_, absent := r.listParticipants(sets[0])
+	remainingCount, _, _ := r.countVoters()
 	switch r.founding.err = errElecting; {
-	case len(omitVoters(absent, sets[0][retiredIndex])) != 1:
+	case remainingCount > 1, slices.ContainsFunc(others, isAhead):
 		return false
-	case len(absent) > 1:
+	case len(others) == 0:
 		r.founding.err = newMinorityError(sets[0], absent)
-	case retired.status.GetGroupId() == getGroupID(r.getHead()) && compareLogEnds(retired.status, r.getStatus()) > 0:
-		return false
-	case retired.status.GetIsAvailable():
-		r.leaveCluster("the retired member has returned")
-		participants, _ := r.listParticipants(sets[0])
+	case !slices.ContainsFunc(others, func(found participant) bool { return !found.status.GetIsAvailable() }):
+		r.leaveCluster("it is the custodian of a retired member, and a member has returned")
+		participants, _ = r.listParticipants(sets[0])
 		r.continueLog(&foundingPlan{voters: sets[0], participants: participants})
 	}
 	return true

@@ -91,9 +91,11 @@ func TestCustodianRestartsAndAdmitsAnEmptiedMember(t *testing.T) {
 }
 
 func TestCustodianContinuesWithTheAbsentMember(t *testing.T) {
-	w, _, _, absent := retireTracker(t)
-	w.start(absent)
-	w.requireCommand()
+	for _, restart := range []func(*world, ...*host){(*world).start, (*world).reboot} {
+		w, _, _, absent := retireTracker(t)
+		restart(w, absent)
+		w.requireCommand()
+	}
 }
 
 func TestRetiredMemberConfirmsNoCommandWithoutItsCustodian(t *testing.T) {

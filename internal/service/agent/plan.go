@@ -32,7 +32,7 @@ type channelPlan struct {
 	currentID manifest.Digest // of agentstate.State.Current
 	// ungranted is the assigned release if agentstate.View.HasUngrantedSwitch is true, or nil.
 	ungranted *record.Release
-	// awaitsGrant is set if the server may have to switch, and needs a tracker for that.
+	// awaitsGrant is set if the server needs a tracker to switch, or an unfinished plan needs its reports.
 	awaitsGrant bool
 	// wait is the activity of the channel while it neither downloads nor has an attempt.
 	wait timeuse.Activity

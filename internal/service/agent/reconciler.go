@@ -98,8 +98,8 @@ func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest
 		channel.ungranted = view.Assigned
 	}
 	signed := state.GetChannel(s.channel)
-	channel.awaitsGrant = view.Assigned != nil && !view.HasUngrantedSwitch() && view.Assigned.Position != view.Current.Position ||
-		signed.GetPlan() != nil && signed.Active.Position != view.Current.Position
+	isInPlan := signed.GetPlan() != nil && (signed.Active.Position != view.Current.Position || signed.Active.Position != inputs.Assignment.SucceededPosition)
+	channel.awaitsGrant = isInPlan || view.Assigned != nil && !view.HasUngrantedSwitch() && view.Assigned.Position != view.Current.Position
 	s.storeVariantMarks(view, state)
 	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, signed, time.Now())
 	return channel

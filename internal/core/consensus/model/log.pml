@@ -219,7 +219,7 @@ proctype run_set(byte i; byte participants) {
        check_evidence(log[i].current.members, log[i].current.issued, argument);
        check_evidence(log[i].next.members, log[i].next.issued, log[i].next.placeholders);
        check_evidence(log[i].earlier_members, 0, 0);
-       if :: participants == (BIT(i) | custody[i]) && log[i].phase == STABLE -> is_awaiting = false; is_refused = false :: else fi;
+       if :: custody[i] != 0 && log[i].phase == STABLE -> is_awaiting = false; is_refused = false :: else fi;
        if
        :: !is_refused ->
 #ifndef AWAITS_NOBODY
