@@ -55,6 +55,22 @@ The model has three voters and one spare process, and makes elections and foundi
 
 The first test with real processes at round trips of 600 ms found three more faults. A founder ignored the round trip to members without a log, and stepped down before their first answer. The first command's 12 s covered both the discovery and the founding. And a command allowed 5 s for an answer that takes nine round trips with a record of 750 kB, so that timeout now restarts with each read.
 
+## Time
+
+Measured on 11 shared cores. A trace of `rollback` showed five status streams in sequence, each to three trackers. Ending a stream closes its connection, so each costs three handshakes. The first had no confirmed report, and another asked for a holder that had just reread the release; both are gone.
+In three alternating pairs of 12 commands, the median fell from 95, 113 and 151 ms to 90, 100 and 143, while the load rose from 23 to 91 and `limit` took 48 to 69 ms. What remains is the start of the process (25 to 30 ms), one commit, and three waits for reports.
+
+An earlier run at a load of 60 to 190 had listed 10,000 joining servers after 82 s, against 31 s at `c0ddc4a6`. One run each of `tracker-load`, also on busy cores:
+
+| Servers | Version | Listed | All active | CPU of a tracker | Command in the burst |
+|---|---|---|---|---|---|
+| 2,000 | `c0ddc4a6` | 8.7 s | 949 after 40 s | 10 to 12 s | 12.6 s |
+| | The log | 8.2 s | 15.7 s | 8 s | 0.6 s |
+| 4,000 | `c0ddc4a6` | 24.6 s | 1,287 after 60 s | 40 to 46 s | 21.9 s |
+| | The log | 34.1 s | 40.8 s | 28 to 31 s | 1.0 s |
+
+The agents share those cores, and with the log they activate while others still connect. That probably explains the later listing; no profile has confirmed it.
+
 ## Replaced tests
 
 | Tests | Behavior that they demanded | Replacement |
