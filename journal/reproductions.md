@@ -10,7 +10,7 @@ Each failure was compared with `c0ddc4a6`. The names below are those of the scri
 | Demand a removed behavior | 12 |
 | Pass with a changed setup | 9 |
 | Fail as known issues | 7 |
-| Fail on saturated cores, and were not run on idle ones | 1 |
+| Failed, and passes on idle cores after a later fix | 1 |
 
 ## Bugs that they found
 
@@ -66,11 +66,11 @@ These fail with `c0ddc4a6` too, and are known issues of the README: `bit_rot_is_
 
 ## Scripts that depend on the load
 
-All runs shared saturated cores and one disk with other work.
+Unless a row says otherwise, the runs shared saturated cores and one disk with other work.
 
 | Script | What was seen |
 |---|---|
-| `many_channels_stall_new_servers` | It failed in every run, also with `c0ddc4a6`. Each agent got a fifth of a core, and its profile had no dominant function. It was not run on idle cores. |
+| `many_channels_stall_new_servers` | It failed in every run, also with `c0ddc4a6`, and on 8 idle cores too. That was [a bug](bugs/many-downloads-saturated-the-reconciler.md). It has passed on those cores since the fix. |
 | `lost_index_is_never_rewritten` | It failed in 2 of 6 runs, and in 1 of 4 with `c0ddc4a6`. Each failure had one read of the release, where the bug reads it for every publication. |
 | `verify_forgets_cordoned_release`, `held_digest_limit` | Each has over 500 commands, and ran out of time once. A command took as long as with `c0ddc4a6`: medians of 0.21 to 0.24 s against 0.24 s, under the same load. |
 | `repeated_publish_loses_its_rank` | It failed in 1 of 4 runs, whose commands took over 10 s. It gives each one second to obtain its rank. |

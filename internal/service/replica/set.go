@@ -35,6 +35,10 @@ const passInterval = 10 * time.Second
 const (
 	maxUnpacedReplicaCount = 100
 	passGapPerReplica      = 50 * time.Microsecond
+	// Each download causes several passes, which would otherwise take the CPU time that the transfers need.
+	passGapPerDownload = 2 * time.Millisecond
+	// maxPassGap bounds the delay of a new record.
+	maxPassGap = time.Second
 )
 
 // listReadTimeout is how long an EIO of the list of releases counts as temporary, and not as a bad sector.
@@ -154,8 +158,8 @@ func (s *Set) Run(ctx context.Context, reconcile func(context.Context, record.St
 		s.inherited.Store(new(s.inherited.Load().omitDecided(s.list.Load().list, time.Now())))
 		reconcile(ctx, s.state)
 		s.config.OnChange()
-		if len(s.replicas) > maxUnpacedReplicaCount {
-			wakeup.Sleep(ctx, time.Duration(len(s.replicas))*passGapPerReplica)
+		if gap := s.computePassGap(); gap > 0 {
+			wakeup.Sleep(ctx, gap)
 		}
 		select {
 		case <-changed:
@@ -169,6 +173,20 @@ func (s *Set) Run(ctx context.Context, reconcile func(context.Context, record.St
 	if s.workers.Wait(); len(s.listChanged) > 0 {
 		_ = s.saveList(ctx) // The next process takes the missing entries from its ledger.
 	}
+}
+
+// computePassGap returns the least time between the last pass and the next.
+func (s *Set) computePassGap() time.Duration {
+	if len(s.replicas) <= maxUnpacedReplicaCount {
+		return 0
+	}
+	downloadCount := 0
+	for _, running := range s.replicas {
+		if status := running.getStatus(); status.Mode == ModeDownload && !status.wasComplete() {
+			downloadCount++
+		}
+	}
+	return min(time.Duration(len(s.replicas))*passGapPerReplica+time.Duration(downloadCount)*passGapPerDownload, maxPassGap)
 }
 
 func (s *Set) loadState() {

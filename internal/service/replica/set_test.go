@@ -327,3 +327,27 @@ func TestProgressOfAnUploadStartsNoCollection(t *testing.T) {
 	}
 	require.LessOrEqual(t, f.engine.collectionCount.Load(), 1+int64(time.Since(startedAt)/passInterval))
 }
+
+func TestPassGapGrowsWithTheDownloadCount(t *testing.T) {
+	downloading := Status{Goal: Goal{Mode: ModeDownload}}
+	for _, test := range []struct {
+		name         string
+		replicaCount int
+		status       Status
+		expectedGap  time.Duration
+	}{
+		{"100 downloads", 100, downloading, 0},
+		{"400 downloads", 400, downloading, 820 * time.Millisecond},
+		{"400 stalled downloads", 400, Status{Goal: downloading.Goal, isStalled: true}, 820 * time.Millisecond},
+		{"1,000 downloads", 1000, downloading, time.Second},
+		{"400 complete releases", 400, Status{Goal: downloading.Goal, completedAt: time.Unix(1, 0)}, 20 * time.Millisecond},
+		{"400 paused downloads", 400, Status{Goal: Goal{Mode: ModePaused}}, 20 * time.Millisecond},
+		{"400 retained releases", 400, Status{Goal: Goal{isRetained: true}}, 20 * time.Millisecond},
+	} {
+		set := &Set{replicas: map[manifest.Digest]*replica{}}
+		for index := range test.replicaCount {
+			set.replicas[manifest.ComputeDigest(fmt.Append(nil, index))] = &replica{status: test.status}
+		}
+		assert.Equal(t, test.expectedGap, set.computePassGap(), test.name)
+	}
+}
