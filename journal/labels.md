@@ -90,6 +90,7 @@ Its first version required all trains across to be saturated. 8% were not, since
 
 A later history found the opposite error. Behind policers with a bucket of 1 s, a train across was fast or slow by the bucket's level, and the best result counted: right labels were overridden in 5 of 10 rounds.
 A near path between two labels is now measured again after a flow of 350 ms or 32 MiB, and only that result counts. It adds about 1 s where each server has its own label. A bucket that outlasts the flow can still mislead it.
+The mock covers it. That history's script passed 7 rounds with the change, but also without it on idle cores, so real processes have not confirmed the fix.
 
 ## Hidden routers
 
