@@ -18,9 +18,9 @@ const (
 // does not: most imports stay delayed while their rate falls. Only the sum of a site's imports shows that, since one importer also
 // loses its rate to the others. The tolerance then rises, and it ends maxProbeBackoff later. See journal/jitter.md.
 type jitterTolerance struct {
-	delay               time.Duration
-	expiresAt, leasedAt time.Time
-	round               toleranceRound
+	delay                          time.Duration
+	startedAt, expiresAt, leasedAt time.Time
+	round                          toleranceRound
 
 	// These are moving averages over the rounds. delayedShare is that of the imports from other sites, since the last change of delay.
 	meanRate, delayedShare float64
@@ -36,15 +36,19 @@ type toleranceRound struct {
 }
 
 // computeTolerance returns the jitter tolerance of r's imports. On a slow uplink, the least queue budget covers it already.
+// The first rounds show only a part of the uplink's capacity.
 func (s *Scheduler) computeTolerance(r *rack) time.Duration {
-	coveredDelay := r.ingress.computeOwnDelay() - s.Tuning.QueueDelayTarget
-	return min(max(s.tolerance.delay-coveredDelay, 0), s.Tuning.MaxJitterTolerance)
+	tolerance := s.tolerance.delay
+	if s.now.Sub(s.tolerance.startedAt) > 8*minRoundDuration {
+		tolerance -= r.ingress.computeOwnDelay() - s.Tuning.QueueDelayTarget
+	}
+	return min(max(tolerance, 0), s.Tuning.MaxJitterTolerance)
 }
 
 // startImport is called for each lease from another site. The first one after a pause starts with a tolerance, so that the windows open.
 func (j *jitterTolerance) startImport(now time.Time) {
 	if now.Sub(j.leasedAt) > evidencePeriod && now.After(j.expiresAt) {
-		*j = jitterTolerance{delay: minTolerance, expiresAt: now.Add(2 * minRoundDuration), round: toleranceRound{startedAt: now}}
+		*j = jitterTolerance{delay: minTolerance, startedAt: now, expiresAt: now.Add(2 * minRoundDuration), round: toleranceRound{startedAt: now}}
 	}
 	j.leasedAt = now
 }
@@ -62,15 +66,17 @@ func (j *jitterTolerance) addImport(now time.Time, wireBytes float64, queueDelay
 }
 
 func (j *jitterTolerance) finishRound(now time.Time, rate float64) {
-	delays, isRising := j.round.delays, rate > 2*j.meanRate
+	delays, isRising := j.round.delays, rate > 1.5*j.meanRate
 	j.delayedShare += (float64(j.round.delayedCount)/float64(len(delays)) - j.delayedShare) / 3
 	j.meanRate = (j.meanRate + rate) / 2
 	j.peakRate = max(j.meanRate, j.peakRate+sampleWeight/4*(j.meanRate-j.peakRate))
 	slices.Sort(delays)
 	// A standing queue has no spread, and is left to the queue budget.
 	median, spread := delays[len(delays)/2], delays[len(delays)-1-len(delays)/10]-delays[len(delays)/10]
+	isSlowed := j.delayedShare > 0.5 && j.meanRate < yieldingRateShare*j.peakRate
+	isHeldBack := j.delayedShare > 2.0/3 && j.delay == 0 // A rate that has never reached the link's does not fall.
 	switch {
-	case j.delayedShare > 0.5 && j.meanRate < yieldingRateShare*j.peakRate && 2*spread > median:
+	case (isSlowed || isHeldBack) && 2*spread > median:
 		j.delay = max(j.delay+min(2*median, spread), minTolerance)
 		j.expiresAt, j.peakRate, j.delayedShare = now.Add(maxProbeBackoff), j.meanRate, 0
 	case j.delay > 0 && now.After(j.expiresAt) && !isRising:

@@ -64,7 +64,7 @@ func TestToleranceEndsAlthoughAShortQueueShowsNoDelay(t *testing.T) {
 }
 
 func TestBudgetOfASlowUplinkCountsAsTolerance(t *testing.T) {
-	s := &Scheduler{Config: Config{Tuning: tuning.GetDefaults()}, tolerance: jitterTolerance{delay: minTolerance}}
+	s := &Scheduler{Config: Config{Tuning: tuning.GetDefaults()}, now: time.Unix(1e9, 0), tolerance: jitterTolerance{delay: minTolerance}}
 	for bitsPerSecond, expected := range map[float64]time.Duration{0: 0, 20e6: 0, 1e9: minTolerance} {
 		r := &rack{ingress: s.newWindow(1, 1)}
 		r.ingress.capacity = bitsPerSecond / 8
