@@ -62,6 +62,9 @@ also fills the troughs of the jitter with its own queue, and the peaks that rema
 Beside the service, the median delay of a round alternates between 0 and 3 to 5 ms, because each upload's queue ends as soon as the windows yield. With jitter it is 2 to 8 ms in every round.
 The tolerance derives from the spread of those delays, so a greedy flow's standing queue gets none. At 20 Mbit the first 10 ms cost a hub 0.06 floors (simulated), so the least budget still counts against the tolerance.
 
+**Wrong guess: the measured capacity tells a slow uplink from the first round on.** CUBIC's slow ramp made a fast uplink look slow, so its budget seemed to cover the jitter, and the tolerance stayed 0:
+1.36, 1.51 and once 4.01 floors. The first tolerance now applies whole for up to 4 s, and while the rate rises by a quarter per round: 1.23 and 1.28. A start that stalls for longer can still end in that state.
+
 ### In the simulator
 
 `network/jitter` with 2 GB takes 1.06 to 1.08 floors with up to 20 ms of jitter or 1% loss, and 1.12 to 1.15 with 50 ms; without a tolerance, about 1.5 (simulated). Its windows open at once, so it misses the costs below.
@@ -91,6 +94,9 @@ Each change alone, in the model, where a 2 MB upload leaves slow start at 5 ms o
 | A deficit widens the window | A queue of 50 ms in the other direction left under 0.6 of the rate | 0.70. Seeking the whole budget gave over 0.9, but slowed the uploads of `service/peak` 1.85 times instead of 1.67 (measured). |
 | The window may fall to half of rate × base round trip | An overestimated rate kept 6 ms queued beyond the noise (measured) | About 4 ms, with the slower gain |
 | Cap the window at rate × round trip when a queue appears | 0.975 of the link between stalling hosts | 0.92. Not kept. |
+
+The typical queue was removed too, and came back: beside a greedy flow, 500 MB took 3.6 floors without it and 2.3 with it, in one run each. With 200 MB the rollout still gets less than with `c0ddc4a6`.
+Its links take the standing queue for their base, the probes of the budget then fail by chance and wait for up to 16 s, and the sources' windows shrink meanwhile. Dividing the budget among the running leases alone gave 2.0 and 5.4 floors.
 
 The startup window, the saturation state and the halving of an idle window are gone; restoring the halving made no difference in six runs. The imports of a rack with a saturated egress were not measured again in a site of hundreds of racks.
 

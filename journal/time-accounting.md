@@ -46,7 +46,9 @@ Measured once each in the lab, with 16 servers in 4 racks, 50 Mbit uplinks and 5
 | One agent is paused for 10 s; killed for 10 s | `fault: 10.1s more suspended`; `fault: 10.1s more stopped or unreachable` |
 | Hooks of 3 s, one at a time | `activation`; `waiting: 7.3s more waiting for a grant` |
 | One uplink has half of its rate | `slow_rack`; `waiting: its rack's uplink or the path to it: 8.2s more` |
-| 2% loss at 40 ms between the sites | The same for the remote racks, by 1.9 to 2.4 s. No node counts retransmissions, so loss is not named. |
+| 15% loss at 40 ms between the sites, 10 floors (8 servers, 20 MB) | `packet_loss` for 20 of 33 s; `waiting: packet loss on the path to its rack: 28.3s more`. Before a delayed transfer was required, retransmitted probes passed for other traffic for 10 s. |
+| 1% loss, 1.18 floors (8 servers, 100 MB) | `network`, and no time counted as `loss` |
+| Streams that double midway; two greedy flows (8 servers) | `other_traffic` for 14 of 22 s; for only 6 of 19 s, behind `network` |
 
 `TestBottleneck` no longer infers `local_copy` from byte counts; `TestMeasuredActivityLimitsARollout` replaces that case. `TestOnlyALinkWithOtherTrafficIsYielding` now requires that one burst is no evidence.
 

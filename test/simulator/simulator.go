@@ -87,7 +87,7 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
 	parameters := *cmp.Or(options.Tuning, tuning.GetDefaults())
-	// On a clean path the tolerance lasts only 1.5 s, and would select other outcomes for the seeds of the tests. See journal/jitter.md.
+	// On a clean path the tolerance lasts only seconds, and would select other outcomes for the seeds of the tests. See journal/jitter.md.
 	if options.Tuning = &parameters; description.Topology.SiteJitter.Duration == 0 && description.Topology.SiteLoss == 0 {
 		parameters.MaxJitterTolerance = 0
 	}
