@@ -60,3 +60,26 @@ The durations, gains and factors of the three kinds of trial became `OverdueTime
 | One of the origin's two racks becomes slow | 1.15 to 1.43 | Two ports then carry the exchange and three sites, 1.7 of 2.0, and a scheduler's hand-over loses its windows. |
 | A server joins beside a slow peer | 1.37 copies | The peer alone holds 0.38, and sends 0.05 of it in a floor. So 1.33 is the least that meets the time. |
 | Most servers of a rack are degraded | 1.3 to 2.5 copies into a site | Each must find the one working source by itself. With 11 of 12 refusing connections in nine racks, one run in eight exceeds 10 floors, before and after. |
+
+## Size
+
+The swarm has 61 parameters and 88 named constants, against 58 and 129 at `c0ddc4a6`. Changes to the jitter tolerance and the gateways account for some of that.
+
+## Fault scenarios
+
+Floors of `faults/NAME` with 40 MB: this version, then `c0ddc4a6`. Measured, with correct bytes in every run that finished.
+
+| Fault | 36 servers alone on 4 cores | 24 servers, both versions at once on them, before the last five changes | 48 servers, 16 fleets on 32 saturated cores: two runs each |
+|---|---|---|---|
+| `rack-killed` | 1.19; 1.19 | 1.35; 1.24 | 1.82, 1.91; 1.66, 1.59 |
+| `site-link-cut` | 1.28; 1.29 | 1.28; 1.34 | 1.65, 1.60; 1.64, 1.46 |
+| `scheduler-killed` | 1.20; 1.17 | 1.25; 1.24 | 1.54, 1.53; 1.42, 1.49 |
+| `scheduler-throttled` | **1.27**; 1.18 | 1.33; 1.23 | 1.77, 1.71; 1.62, 1.49 |
+| `scheduler-paused` | | | 1.44, 1.38; 1.39, 1.39 |
+| `holder-throttled` | | | 1.42, 1.40; 1.38, 1.29 |
+| `rack-peers-throttled` | | | 2.10, 2.02; 1.69, 2.32 |
+| `peer-stall` | | | 1.60, 1.57; 1.45, 1.50 |
+
+The last column was a mistake of method: it measures CPU time, of which this version used about 8% more. A first pair of those runs, on a contended host, had `c0ddc4a6` slower in most rows. It is left out.
+`scheduler-throttled` took 1.26 before the rules were folded too, and the simulator gives 1.09 for both versions. So the cause is probably in the transport; it is not traced.
+The tail of `site-link-cut` with 480 servers was not run again, and nor were the faults of senders, uplinks, disks, indexes and trackers.
