@@ -63,7 +63,7 @@ Beside the service, the median delay of a round alternates between 0 and 3 to 5 
 The tolerance derives from the spread of those delays, so a greedy flow's standing queue gets none. At 20 Mbit the first 10 ms cost a hub 0.06 floors (simulated), so the least budget still counts against the tolerance.
 
 **Wrong guess: the measured capacity tells a slow uplink from the first round on.** CUBIC's slow ramp made a fast uplink look slow, so its budget seemed to cover the jitter, and the tolerance stayed 0:
-1.36, 1.51 and once 4.01 floors. The first tolerance now applies whole for up to 4 s, and while the rate rises by a quarter per round: 1.23 and 1.28. A start that stalls for longer can still end in that state.
+1.36, 1.51 and once 4.01 floors. The first tolerance now applies whole for up to 4 s, and while the rate rises by a quarter per round: 1.23, 1.25 and 1.28. With 5 and 50 ms of jitter, one run each took 1.32 and 1.89; neither was traced. A start that stalls for longer can still end in that state.
 
 ### In the simulator
 
