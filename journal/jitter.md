@@ -104,3 +104,11 @@ The startup window, the saturation state and the halving of an idle window are g
 
 A probe's arrival time now comes from the kernel (`SO_TIMESTAMPNS`), and the sender reads its clock right before the write. So neither end's wait for a core counts. Its gain by itself was not measured, and nothing ran on separate machines.
 Time that a hypervisor steals still counts as a queue inside a site.
+
+## Tests that changed with the window law
+
+No second reviewer has checked the first two.
+
+- `TestQueueThatTheBudgetExplainsIsNoBurst` requires under an eighth of the budget instead of exactly an eighth, since that lower bound is deleted.
+- `TestImportsInsideASiteTolerateNothing` is deleted, since such imports no longer reach the tolerance.
+- `TestWindowCoversReverseQueueWhileDataQueues` is a regular test, with its original limit. The effect on hundreds of racks is not measured.

@@ -128,3 +128,17 @@ So one core carries about 300 Mbit with large packets, of which the agent uses a
 
 **Second question.** With ordinary packets, 480 servers took 1.43 floors at `41f82529`. Their uplinks dropped 165,000 packets, and racks exported up to 1.02 copies while a fast origin sent 1.4.
 Which of the two stands in the way? Ten servers in each rack should show both, so 139 machines compare the fix for the drops with a build that triples the origin's export quota.
+
+Measured with 120 servers, an MTU of 1450, 150 Mbit and a floor of 60 s. Each value is one run.
+
+| Build | Floors of the last server | Copies from the origin | Drops |
+|---|---|---|---|
+| `858dbbe7`, with the fixes for the drops | 1.26, 1.24 | 1.5, 1.4 | 1,900, 2,600 |
+| The origin's quota is its whole egress window, 1.6 times as much | 1.47, 1.27 | 1.6, 1.5 | 1,700, 3,900 |
+| Three times as much | 1.32, over 1.5 | 1.5, 1.7 | 5,400, 3,000 |
+| A site accepts an origin's offer before that of a rack | 1.31 | 1.6 | 3,300 |
+| That, with 1.6 times the quota | 1.30 | 1.7 | 2,100 |
+
+The quota was a wrong guess: no variant made the origin send much more, so none was kept. Each site still took about two thirds of its pieces from the other two, and why is not traced.
+In the two slowest runs, the hypervisor stole 26% and 39% of the CPU time of the last rack's gateway. One further run was lost, since it began before the previous one had ended.
+[The final runs](where-the-time-goes.md#with-real-pieces-delay-and-loss) have 480 servers. The four clusters used about 475 core-hours.

@@ -63,7 +63,7 @@ It also sent a datagram to each neighbor every 12 s, since that network delays p
 
 ## After piece links, measured labels and the durable log
 
-Measured at `3a773cca`, once each, on one idle AMD EPYC machine with 32 cores. The run on separate machines with real pieces, delay and loss is still to come.
+Measured at `3a773cca`, once each, on one idle AMD EPYC machine with 32 cores.
 
 `wide` has 480 servers, 20 Mbit uplinks and 100 MB, so one copy through an uplink takes 40.0 s. The last server took 45.7 s, or 1.141 floors; `c0ddc4a6` took 1.12 to 1.17 in three earlier runs. The tables are those of `report`.
 
@@ -103,3 +103,63 @@ In `faults/site-link-cut`, 99% of the servers were done after 1.19 floors; the t
 
 **A sole tracker that returns empty among 1,000 servers** took 1.53, 1.24 and 1.22 floors at `7673c724`, with 1.22, 1.16 and 1.13 copies into a site, against 1.64 and 2.1 in a review of `c0ddc4a6`.
 No change was aimed at it. The likely reason is that the tracker now gets the membership from the log before it sends any.
+
+## With real pieces, delay and loss
+
+Measured at `51aeb0c2`, once each: 480 servers on separate machines, 1 MiB pieces, 40 ms between the sites' routers, and 0.1% loss of the packets from other sites. Every server's bytes were correct.
+The method is that of the first run, with `--set topology.site_loss=0.001` and pieces of 1 MiB. Hosts default to CUBIC, and the kernel permits BBR.
+
+[A smaller cluster](separate-machines.md#real-pieces-delay-and-loss) carried 300 Mbit with jumbo frames, but not 400. At 250 Mbit the busiest server's only core was 78% used. The disks would hold about twice the larger release.
+Jumbo frames make a loss six times rarer per byte, so the second column has ordinary packets, at a rate that leaves the tunnels about as busy.
+
+| Seconds from the start of `publish` | 10 GB, 250 Mbit, MTU 8950 | 3 GB, 150 Mbit, MTU 1450 |
+|---|---|---|
+| Limit: one copy through a rack uplink | 320.0 | 160.0 |
+| The same with packet headers | 322 | 168 |
+| **Measured** | **351.1, or 1.10 times the limit** | **221.7, or 1.39** |
+| The upload, beside the downloads | 53.5 | 29.7 |
+| Received 1%: half of the servers / 90% / the last | 8 / 8 / 8 | 6 / 6 / 6 |
+| Received half | 176 / 176 / 184 | 112 / 114 / 128 |
+| Received 98% | 336 / 340 / 348 | 200 / 202 / 220 |
+| Switched `current` | 342.6 / 345.1 / 351.1 | 202.0 / 203.9 / 221.7 |
+| Long tail | 6.0 | 17.8 |
+
+The received bytes are sampled every 4 s and 2 s. The shares below are those of `report`, except for the last two rows, which are from `/proc/stat`.
+
+| Up to the 90%, a server was | Jumbo frames | MTU 1450 |
+|---|---|---|
+| Computing | 5% | 4% |
+| Receiving from outside its rack; from inside; only sending | 26%; 20%; 5% | 18%; 20%; 5% |
+| On disk | 2% | 1% |
+| Waiting for pieces to reach its rack | 36% | 44% |
+| Waiting for a core; for a lease | 4%; 3% | 5%; 3% |
+| Its machine's CPU use, with the tunnel: mean, 99th percentile | 34%, 51% | 31%, 55% |
+| Stolen by the hypervisor: mean, 99th percentile | 2%, 24% | 3%, 19% |
+
+**Why the last were last.** In both runs they were one rack behind a slow gateway: `s1/r3`, of whose gateway's CPU time 18% was stolen, and `s3/r3`, with 27%. Other gateways lost as much without a lagging rack, so this is a likely cause, and no proof.
+
+**What stands in the way.** With jumbo frames, uplinks carried payload at 95% of their rate after the first minute. With ordinary packets they carried 52 to 80% during the first half, and 81 to 88% afterwards, where 95% is possible.
+No server was short of CPU. `report` names `other traffic` for 100 s, although the fleet had none, so the windows yielded to a delay: probably that of the routers' tunnels. Plain TCP was not measured on those links.
+So the rule for jitter does not yet cover busy routers.
+
+Earlier builds, once each, with a floor of 80 s:
+
+| Build | MTU 8950, 250 Mbit | MTU 1450, 150 Mbit | Uplink drops with the latter |
+|---|---|---|---|
+| `c0ddc4a6` | Not run | No server had finished after 1.6 floors | |
+| `41f82529` | 1.17 | 1.43 | 165,000, against 4,800 in the run above |
+
+## 1,000 servers behind slow uplinks
+
+Measured on one machine with 32 cores: `thousand --size 38MB`, whose agents use 15 to 25 of the cores. The first run on a new machine was always the slowest.
+
+| Build | Fault | Floors | Copies into a site | Uplink drops |
+|---|---|---|---|---|
+| `c0ddc4a6` | None | 1.47, 1.19, 1.19 | 1.16, 1.08, 1.09 | 10,000 to 19,000 |
+| `575d27ee` | None | 2.36, 1.33, 1.29, 1.30 | 1.75, 1.18, 1.17, 1.18 | 27,000 to 59,000 |
+| `f1c95f2a` | None | 1.30, 1.40, 1.52 | 1.19, 1.24, 1.32 | 46,000 to 67,000 |
+| `6ab8be4c` | The tracker returns empty | 1.36, 1.39, 1.29, 1.42 | 1.19 to 1.22 | 25,000 to 33,000 |
+| `51aeb0c2` | The same | 1.50, 1.29, 1.32 | 1.19, 1.16, 1.15 | 20,000 to 22,000 |
+
+The fault now costs little, but **the run without it has been about 0.1 floors slower than `c0ddc4a6` since the piece links**, and that keeps the case above 1.25.
+The links into the origin's site carried twice the bytes, 0.08 copies each against 0.04, which can only be acknowledgements, probes and control messages. One cause of the drops is [fixed](wide-area.md): a link that opened under load took the standing queue for a long path.
