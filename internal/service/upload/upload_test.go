@@ -137,12 +137,12 @@ func openSenderAt(t *testing.T, origin *testOrigin) (*Client, *pieceSender, []by
 
 func sendAndConfirm(t *testing.T, sender *pieceSender, payload piecelink.Payload) error {
 	t.Helper()
-	return sender.runWithLink(t.Context(), func(ctx context.Context) error {
+	return sender.client.preferReportedError(sender.runWithLink(t.Context(), func(ctx context.Context) error {
 		if err := sender.sendPayload(ctx, payload); err != nil {
 			return err
 		}
 		return sender.waitForConfirmations(ctx)
-	})
+	}))
 }
 
 func TestBusyHostIsNoSlowLink(t *testing.T) {
