@@ -12,6 +12,7 @@ import (
 
 	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
 )
 
 // A block is what its connection sends in minBlockDuration or half a round trip, and the kernel holds about one more
@@ -113,8 +114,9 @@ func (l *Link) cutBlock(ctx context.Context, blockBytes int) (block, error) {
 	}
 	if limiter := l.options.Limiter; limiter != nil {
 		cut.length = min(cut.length, limiter.Burst())
-		if err := limiter.WaitN(ctx, cut.length); err != nil {
-			return block{}, err
+		// WaitN would fail before the deadline of ctx, with an error that is no timeout.
+		if !wakeup.Sleep(ctx, limiter.ReserveN(time.Now(), cut.length).Delay()) {
+			return block{}, context.Cause(ctx)
 		}
 	}
 	if s.offset += cut.length; s.offset == len(s.current.Ciphertext) {
