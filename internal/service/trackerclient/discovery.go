@@ -18,7 +18,8 @@ import (
 
 const (
 	// discoveryAttemptTimeout is how long a discovery waits for an address that gives no answer.
-	discoveryAttemptTimeout = 2 * time.Second
+	// A first answer takes three round trips, which is 1.8 s on a path of 600 ms.
+	discoveryAttemptTimeout = 3 * time.Second
 	// discoveryTimeout is how long it waits for a tracker that is catching up.
 	discoveryTimeout = 7 * time.Second
 )
